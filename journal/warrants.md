@@ -8,7 +8,7 @@ Model testers found resets after two kinds of acknowledged request, and reading 
 
 ## The design
 
-`Warrant` (`src/control/drain/warrant.hpp`) is what one set lets one gate close. The notary signs only what it allows. `GateWatch` compares each version's warrant with the last, and notes when it narrows.
+`Warrant` (`src/control/drain/permit_scope.hpp`) is what one set lets one gate close. The notary signs only what it allows. `GateWatch` compares each version's warrant with the last, and notes when it narrows.
 An answer waits until each gate concerned has applied that version, or 3 s have passed. A new way of ending connections must be put in the warrant to work at all, and then gets its wait for nothing.
 
 | Which gates an answer waits for | Verdict |

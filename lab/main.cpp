@@ -16,7 +16,7 @@
 #include "lab/run/session.hpp"
 #include "lab/scenario/event.hpp"
 #include "lab/traffic/chat.hpp"
-#include "lab/traffic/phones.hpp"
+#include "lab/traffic/clients.hpp"
 #include "lab/wire/floods.hpp"
 #include "lab/wire/observer.hpp"
 #include "lab/wire/router.hpp"
@@ -27,7 +27,7 @@ namespace {
 // The processes that a lab starts for itself (role.hpp).
 constexpr std::pair<const char*, int (*)(const RoleSetup&)> roles[] = {
     {"router", run_router},         {"floods", run_floods}, {"observer", run_observer},
-    {"phones", run_phones},         {"chat", run_chat},     {"rival-balancer", run_rival_balancer},
+    {"phones", run_clients},        {"chat", run_chat},     {"rival-balancer", run_rival_balancer},
     {"rival-gate", run_rival_gate},
 };
 

@@ -1,5 +1,5 @@
 // What one second of an ACK flood leaves for a balancer's threads at Kestrel's tables, and what becomes of 10,000 real
-// phones that move to it meanwhile. Time is simulated; the decision and the allowances are the product's.
+// clients that move to it meanwhile. Time is simulated; the decision and the allowances are the product's.
 #include <fmt/format.h>
 
 #include "balancer/floods/allowances.hpp"
@@ -13,24 +13,25 @@ using namespace hover::lab;
 namespace {
 
 constexpr uint32_t ticks = 100;
-constexpr uint32_t phones = 10'000;
+constexpr uint32_t clients = 10'000;
 constexpr uint32_t retransmit_ticks = 30;
 
-// The real phones, each of which retransmits until one of its packets gets a lookup.
+// The real clients, each of which retransmits until one of its packets gets a lookup.
 struct Movers {
-  std::vector<uint32_t> tries = std::vector<uint32_t>(phones);
-  std::vector<bool> served = std::vector<bool>(phones);
+  std::vector<uint32_t> tries = std::vector<uint32_t>(clients);
+  std::vector<bool> served = std::vector<bool>(clients);
 
-  void play(uint32_t phone, uint32_t tick, auto gets_lookup) {
-    if (served[phone] || tick != ticks + phone % ticks + retransmit_ticks * ((1U << tries[phone]) - 1)) return;
-    ++tries[phone];
-    served[phone] = gets_lookup();
+  void play(uint32_t client, uint32_t tick, auto gets_lookup) {
+    if (served[client] || tick != ticks + client % ticks + retransmit_ticks * ((1U << tries[client]) - 1)) return;
+    ++tries[client];
+    served[client] = gets_lookup();
   }
 
   [[nodiscard]] double percent_within(uint32_t most_tries) const {
     uint32_t count = 0;
-    for (uint32_t phone = 0; phone < phones; ++phone) count += served[phone] && tries[phone] <= most_tries ? 1 : 0;
-    return 100.0 * count / phones;
+    for (uint32_t client = 0; client < clients; ++client)
+      count += served[client] && tries[client] <= most_tries ? 1 : 0;
+    return 100.0 * count / clients;
   }
 };
 
@@ -40,7 +41,7 @@ struct Fates {
 
   void count(const Verdict& verdict) {
     forwarded += verdict.next_hop ? 1 : 0;
-    referred += verdict.errand != Errand::none ? 1 : 0;
+    referred += verdict.slow_task != SlowTask::none ? 1 : 0;
   }
 };
 
@@ -58,18 +59,18 @@ void flood(const TableView& view, Workload& fakes, const std::vector<Draw>& real
   std::vector<std::vector<Draw>> sent(3 * ticks);
   Movers movers;
   Fates fates;
-  // The first second uses up what the allowances have saved, and the last lets the phones finish.
+  // The first second uses up what the allowances have saved, and the last lets the clients finish.
   for (uint32_t tick = 0; tick < 3 * ticks; ++tick) {
     allowances.tick(10ms);
     const bool repeats = twice && tick / retransmit_ticks % 2 == 1;
     if (repeats) sent[tick] = std::move(sent[tick - retransmit_ticks]);
     while (sent[tick].size() < rate / ticks) sent[tick].push_back(fakes.fake());
-    uint32_t phone = 0;
+    uint32_t client = 0;
     for (uint32_t i = 0; i < rate / ticks; ++i) {
       const Verdict verdict = decide(sent[tick][i]);
       if (tick >= ticks) fates.count(verdict);
-      for (; phone < uint64_t{i + 1} * phones / (rate / ticks); ++phone) {
-        movers.play(phone, tick, [&] { return decide(real[phone]).errand != Errand::none; });
+      for (; client < uint64_t{i + 1} * clients / (rate / ticks); ++client) {
+        movers.play(client, tick, [&] { return decide(real[client]).slow_task != SlowTask::none; });
       }
     }
     if (!twice || repeats) sent[tick] = {};
@@ -84,19 +85,19 @@ void flood(const TableView& view, Workload& fakes, const std::vector<Draw>& real
 }  // namespace
 
 int main() {
-  Workload fleet(Work::stamped, 9 * phones, 0);
+  Workload fleet(Work::stamped, 9 * clients, 0);
   Workload fakes(Work::ack_flood, 0, 0);
   const TableLayout layout(fleet.config());
   const Mapping memory(layout.size());
   const TableView view = layout.view(memory.bytes());
   fleet.fill(view);
-  for (int i = 0; i < 1'000'000; ++i) (void)fakes.fake();  // Both draw the same phones at first.
+  for (int i = 0; i < 1'000'000; ++i) (void)fakes.fake();  // Both draw the same clients at first.
 
   auto next = fleet.flows().begin();
   for (const uint32_t rate : {200'000, 1'000'000, 10'000'000}) {
     for (const auto& [budgeted, twice] : {std::pair{false, false}, {true, false}, {true, true}}) {
-      std::vector<Draw> real(next, next + phones);
-      next += phones;
+      std::vector<Draw> real(next, next + clients);
+      next += clients;
       for (Draw& draw : real) draw.shape.bits = Shape::no_timestamp;
       flood(view, fakes, real, rate, budgeted, twice);
     }
@@ -105,7 +106,7 @@ int main() {
   fmt::print("While the filter lacks the phones' claims, as when a balancer has only outlines:\n");
   view.tables().unfiltered_buckets.set(Claim::buckets);
   for (const uint32_t rate : {200'000, 1'000'000, 10'000'000}) {
-    std::vector<Draw> real(phones);
+    std::vector<Draw> real(clients);
     for (Draw& draw : real) (draw = fakes.fake()).shape.bits = Shape::no_timestamp;
     flood(view, fakes, real, rate, true, false);
   }

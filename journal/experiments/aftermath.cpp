@@ -31,7 +31,7 @@ constexpr int crash_s = 12;
 constexpr int flood_ends_s = 20;
 constexpr int last_s = 45;
 constexpr int step_ms = 10;
-constexpr int phones_per_step = 8;    // That need a lookup: 200 a second at each balancer.
+constexpr int clients_per_step = 8;   // That need a lookup: 200 a second at each balancer.
 constexpr int fakes_per_step = 320;   // 8,000 a second at each.
 constexpr int opened_per_step = 130;  // And as many closed.
 
@@ -47,23 +47,23 @@ uint64_t control_drops() {
   return total;
 }
 
-// The router and its phones, which send one packet each and repeat it with TCP's backoff until a gate gets it.
+// The router and its clients, which send one packet each and repeat it with TCP's backoff until a gate gets it.
 class Traffic {
  public:
   Traffic(const Population& population, FleetConfig config) : population_(population), config_(std::move(config)) {}
 
   void step(bool flood) {
     const Instant time = now();
-    for (int i = 0; i < phones_per_step; ++i) {
+    for (int i = 0; i < clients_per_step; ++i) {
       const Flow flow = Population::flow(random_.below(population_.staying()));
       if (std::ranges::any_of(std::views::iota(0U, crashed),
                               [&](uint32_t gate) { return population_.is_owner(gate, flow); }))
         continue;
-      if (waiting_.emplace(flow.phone.tail, time).second) due_.emplace(time, std::pair(flow, Duration(300ms)));
+      if (waiting_.emplace(flow.client.tail, time).second) due_.emplace(time, std::pair(flow, Duration(300ms)));
     }
     while (!due_.empty() && due_.begin()->first <= time) {
       const auto [flow, backoff] = due_.extract(due_.begin()).mapped();
-      if (!waiting_.contains(flow.phone.tail)) continue;
+      if (!waiting_.contains(flow.client.tail)) continue;
       send(flow);
       due_.emplace(time + backoff, std::pair(flow, 2 * backoff));
     }
@@ -86,7 +86,7 @@ class Traffic {
   }
 
   [[nodiscard]] size_t waiting_over(Duration time) const {
-    return std::ranges::count_if(waiting_, [&](const auto& phone) { return now() - phone.second > time; });
+    return std::ranges::count_if(waiting_, [&](const auto& client) { return now() - client.second > time; });
   }
   [[nodiscard]] uint64_t sum(auto of) const {
     uint64_t total = 0;
@@ -98,8 +98,8 @@ class Traffic {
 
  private:
   void send(const Flow& flow) {
-    const Bytes packet = build_from_phone(config_.service, flow, 1, tcp::ack);
-    out_.add(config_.balancers[remix(flow.phone.tail) % balancers], data_port, packet);
+    const Bytes packet = build_from_client(config_.service, flow, 1, tcp::ack);
+    out_.add(config_.balancers[remix(flow.client.tail) % balancers], data_port, packet);
     out_.flush();
   }
 

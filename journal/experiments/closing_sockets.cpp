@@ -45,8 +45,8 @@ std::vector<Fd> connect_all() {
 void measure(size_t batch, size_t threads) {
   const Service service{.ipv4 = parse_address("127.0.0.2").value()};
   const std::vector<Fd> ends = connect_all();
-  const Census census = TcpSockets().list(service);
-  const std::span<const Sighting> all = census.all();
+  const SocketDump socket_dump = TcpSockets().list(service);
+  const std::span<const SocketEntry> all = socket_dump.all();
   const Instant began = now();
   std::vector<std::jthread> crew(threads);
   for (size_t thread = 0; thread < threads; ++thread) {

@@ -4,8 +4,8 @@
 
 int main() {
   using namespace hover;
-  constexpr uint32_t phones = 2'000'000;
-  testing::WillRig rig;
+  constexpr uint32_t clients = 2'000'000;
+  testing::ListRig rig;
   auto& first = rig.nodes[0];
   const auto time = [&](const char* what, const auto& is_done) {
     const Instant began = rig.now;
@@ -20,22 +20,22 @@ int main() {
       longest = std::max(longest, took);
     }
     fmt::print("{}: {} ms, {} bytes a phone, {} ms of work, {} ms at once\n", what, (rig.now - began) / 1ms,
-               (rig.bytes_carried - bytes) / phones, work / 1ms, longest / 1ms);
+               (rig.bytes_carried - bytes) / clients, work / 1ms, longest / 1ms);
   };
 
   first.process.reset();
-  for (uint32_t phone = 0; phone < phones; ++phone) rig.open(first, phone, 1);
+  for (uint32_t client = 0; client < clients; ++client) rig.open(first, client, 1);
   rig.start(first);
-  time("copied", [&] { return first.process->testator.heirs() == 2; });
+  time("copied", [&] { return first.process->list_sender.heirs() == 2; });
   first.process.reset();
   rig.removed.insert(first.address);
-  std::vector<bool> is_told(phones);
+  std::vector<bool> is_told(clients);
   uint32_t told = 0;
   time("told", [&] {
-    for (const auto& [phone, number] : rig.take_resets()) {
-      told += is_told[phone] ? 0 : 1;
-      is_told[phone] = true;
+    for (const auto& [client, number] : rig.take_resets()) {
+      told += is_told[client] ? 0 : 1;
+      is_told[client] = true;
     }
-    return told == phones;
+    return told == clients;
   });
 }

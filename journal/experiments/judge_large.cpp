@@ -54,7 +54,7 @@ void write_router(const std::filesystem::path& path, int router) {
     const auto any = [&](NodeKind kind, uint32_t count) {
       return address_of({kind, static_cast<int>(random.below(count))});
     };
-    const FlowId flow = flow_id(random.chance(0.6), phone_block(router, true) + random.below(phone_block_size),
+    const FlowId flow = flow_id(random.chance(0.6), client_block(router, true) + random.below(client_block_size),
                                 static_cast<uint16_t>(random.next()));
     const Micros at = micros(10 + 80 * random.fraction());
     const uint32_t backend = any(NodeKind::backend, backends);

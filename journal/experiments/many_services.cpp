@@ -77,7 +77,7 @@ class Subject {
     const Address address = vip(id % services_.size());
     const Flow flow{Address::of({static_cast<uint32_t>(random_())}), 9, 443, tables_.called_at(address)};
     Segment segment{
-        .source = flow.phone, .destination = address, .source_port = 9, .destination_port = 443, .flags = flags};
+        .source = flow.client, .destination = address, .source_port = 9, .destination_port = 443, .flags = flags};
     segment.timestamp = {.value = 1, .echo = Stamp{backend_id(id), 1}.write(hash_flow(tables_.key, flow))};
     Bytes frame = build_segment(segment);
     frame.insert(frame.begin(), {0, 0, 0, 0, 0, 0, 2, 0, 0, 0, 0, 0, 8, 0});

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 #include <malloc.h>
 
-#include "fleet/set/holdings.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/commit.hpp"
 #include "fleet/records/tombstones.hpp"
+#include "fleet/set/saved_state.hpp"
 
 int main() {
   using namespace hover;
@@ -28,12 +28,12 @@ int main() {
     fmt::print("{} rows: built in {} ms, {} KB", count, (Clock::now() - began) / 1ms,
                (mallinfo2().uordblks - memory) / 1000);
 
-    HoldingsFile file;
-    Holdings held;
+    SavedStateFile file;
+    SavedState held;
     held.copies = {sign_copy(records, 1, 1, key)};
     const Bytes whole = file.next(held).bytes;
     began = Clock::now();
-    if (load_holdings(whole, std::vector{verifying_key(key)}).copies.empty()) return 1;
+    if (load_saved_state(whole, std::vector{verifying_key(key)}).copies.empty()) return 1;
     fmt::print("; file {} KB, read in {} ms", whole.size() / 1000, (Clock::now() - began) / 1ms);
 
     constexpr uint32_t changes = 40;

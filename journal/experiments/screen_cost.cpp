@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include "balancer/floods/range_table.hpp"
-#include "fleet/set/holdings.hpp"
+#include "fleet/set/saved_state.hpp"
 #include "lab/bench/contender.hpp"
 #include "os/wait.hpp"
 
@@ -20,10 +20,10 @@ double median_ns(Contender& contender) {
   return rounds[2];
 }
 
-// Single IPv4 addresses, none of which is one of the workload's phones.
+// Single IPv4 addresses, none of which is one of the workload's clients.
 Records blocking(size_t count, const Workload& workload) {
   absl::flat_hash_set<uint32_t> taken;
-  for (const Draw& flow : workload.flows()) taken.insert(flow.phone);
+  for (const Draw& flow : workload.flows()) taken.insert(flow.client);
   std::vector<Prefix> prefixes;
   for (uint64_t draw = 0; prefixes.size() < count; ++draw) {
     const auto address = static_cast<uint32_t>(remix(draw));
@@ -40,14 +40,14 @@ int main() {
   const ShippedProgram program(calls);
   Contender contender(Contender::Kind::windhover, program.program_fd(), calls);
   for (const size_t count : {0, 1, 1000, 1'000'000, 0}) {
-    Holdings held;
+    SavedState held;
     held.copies = {sign_copy(blocking(count, calls), 1, 1, {{1}})};
     const Instant began = now();
     program.engine().set_ranges(build_ranges(held.copies.front()->records, 0).words);
     const Duration took = now() - began;
     program.tables().screens.set(count != 0 ? 1 : 0);
-    fmt::print("{} blocks: {} KB, installed in {} ms, {:.1f} ns a packet\n", count, store_holdings(held).size() / 1000,
-               took / 1ms, median_ns(contender));
+    fmt::print("{} blocks: {} KB, installed in {} ms, {:.1f} ns a packet\n", count,
+               store_saved_state(held).size() / 1000, took / 1ms, median_ns(contender));
   }
 
   Workload flood(Work::syn_flood, 0, 0);

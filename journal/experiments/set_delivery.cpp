@@ -16,8 +16,8 @@
 
 #include "daemon/config.hpp"
 #include "fleet/base/ports.hpp"
-#include "fleet/set/set_exchange.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/set_exchange.hpp"
 #include "os/http/base64.hpp"
 #include "os/sockets/udp.hpp"
 #include "os/upgrade/etcd.hpp"

@@ -3,8 +3,8 @@
 #include <bpf/bpf.h>
 #include <sched.h>
 
-#include "balancer/floods/allowances.hpp"
 #include "balancer/balancer.hpp"
+#include "balancer/floods/allowances.hpp"
 #include "bpf/balancer/pulse.hpp"
 #include "fleet/base/text.hpp"
 #include "os/wait.hpp"

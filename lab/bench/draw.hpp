@@ -21,7 +21,7 @@ struct Shape {
 
 // What differs between frames.
 struct Draw {
-  uint32_t phone = 0;
+  uint32_t client = 0;
   uint32_t seq = 0;
   uint32_t echo = 0;
   Ipv4 backend;  // Where it must go. None for a fake.
@@ -33,7 +33,7 @@ struct Draw {
 
   // Only for the usual frame. Frames writes any.
   HOVER_INLINE void write(uint8_t* ip) const {
-    store32(ip + 12, phone);
+    store32(ip + 12, client);
     store16(ip + 20, port);
     store32(ip + 24, seq);
     store32(ip + 48, echo);

@@ -5,8 +5,8 @@
 #include <fstream>
 #include <sstream>
 
-#include "fleet/channel/crypto.hpp"
 #include "fleet/base/error.hpp"
+#include "fleet/channel/crypto.hpp"
 #include "lab/bench/dependant.hpp"
 #include "lab/fleet/child.hpp"
 

@@ -27,10 +27,10 @@ Bytes build_frame(Shape shape, uint8_t tcp_flags, bool names_server) {
 
 Service bench_service() { return {Address::of(service_address), *parse_address("2001:db8::1"), {service_port}}; }
 
-// An IPv6 phone has a /64 of its own in 2001:db8::/32.
+// An IPv6 client has a /64 of its own in 2001:db8::/32.
 Flow flow_of(const Draw& draw) {
-  const Address ipv6{uint64_t{__builtin_bswap32(draw.phone)} << 32 | 0xb80d'0120, remix(draw.phone)};
-  return {draw.shape.has(Shape::ipv6) ? ipv6 : Address::of({draw.phone}), draw.port, service_port};
+  const Address ipv6{uint64_t{__builtin_bswap32(draw.client)} << 32 | 0xb80d'0120, remix(draw.client)};
+  return {draw.shape.has(Shape::ipv6) ? ipv6 : Address::of({draw.client}), draw.port, service_port};
 }
 
 Frames::Frames(uint8_t tcp_flags, bool names_server) : names_server_(names_server) {
@@ -39,9 +39,9 @@ Frames::Frames(uint8_t tcp_flags, bool names_server) : names_server_(names_serve
 
 const Bytes& Frames::of(const Draw& draw) {
   Bytes& frame = frames_.at(draw.shape.bits);
-  const Address phone = flow_of(draw).phone;
-  uint8_t* tcp = &frame[ethernet_size + (phone.is_ipv4() ? 20 : 40)];
-  std::copy_n(phone.data(), phone.size(), tcp - size_t{2} * phone.size());
+  const Address client = flow_of(draw).client;
+  uint8_t* tcp = &frame[ethernet_size + (client.is_ipv4() ? 20 : 40)];
+  std::copy_n(client.data(), client.size(), tcp - size_t{2} * client.size());
   store16(tcp, draw.port);
   store32(tcp + 4, draw.seq);
   if (!draw.shape.has(Shape::no_timestamp)) store32(tcp + 28, draw.echo);

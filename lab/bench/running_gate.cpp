@@ -20,7 +20,7 @@ void set_up_backend(const NetNamespace& network, const std::string& device, bool
   if (!gated) network.ip(fmt::format("address add {}/32 dev lo\n", service));
 }
 
-Fd listen_for_phones() {
+Fd listen_for_clients() {
   Fd listener(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a TCP socket"));
   const sockaddr_in any = socket_address({}, port);
   checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any), "bind the server");

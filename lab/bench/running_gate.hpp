@@ -21,7 +21,7 @@ inline constexpr const char* link_address = "02:00:00:00:00:01";  // Of every de
 void set_up_backend(const NetNamespace& network, const std::string& device, bool gated);
 
 // A listener, whose calls give up after a minute: a gate can be slow to start on a busy machine.
-[[nodiscard]] Fd listen_for_phones();
+[[nodiscard]] Fd listen_for_clients();
 
 // A gate in the calling thread's namespace, and as much of a balancer as it needs to take connections.
 class RunningGate {

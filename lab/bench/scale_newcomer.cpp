@@ -1,4 +1,4 @@
-// What phones without stamps wait at a balancer that has only just become ready.
+// What clients without stamps wait at a balancer that has only just become ready.
 #include <queue>
 
 #include "fleet/base/ports.hpp"
@@ -10,12 +10,12 @@ namespace hover::lab {
 namespace {
 
 constexpr double unstamped_share = 0.08;
-constexpr Duration arrival_time = 1s;  // Each phone speaks once in this time.
+constexpr Duration arrival_time = 1s;  // Each client speaks once in this time.
 constexpr Duration first_timeout = 230ms;
 constexpr Duration longest_trial = 16s;
 constexpr double fakes_per_s = 60'000;  // What one thread takes with room to spare. Half are SYNs.
 
-// Phones that send one packet, and send it again as TCP would until it has reached their gate.
+// Clients that send one packet, and send it again as TCP would until it has reached their gate.
 class Movers {
  public:
   Movers(const Population& population, uint64_t count, Instant began)
@@ -29,22 +29,22 @@ class Movers {
   // While the balancer wants no traffic, a try goes to a peer and is taken to succeed.
   void add_due(const FleetConfig& config, Instant time, bool is_ready, std::vector<Bytes>& packets) {
     for (; !due_.empty() && due_.top().first <= time; due_.pop()) {
-      const auto [due, phone] = due_.top();
-      if (!first_sent_[phone]) continue;
+      const auto [due, client] = due_.top();
+      if (!first_sent_[client]) continue;
       if (!is_ready) {
         ++left_to_peers;
-        waits.push_back(time - *std::exchange(first_sent_[phone], std::nullopt));
+        waits.push_back(time - *std::exchange(first_sent_[client], std::nullopt));
         continue;
       }
-      packets.push_back(build_segment(from_phone(config, Population::flow(phone * stride_), tcp::ack)));
-      due_.emplace(due + (due - *first_sent_[phone]) + first_timeout, phone);
+      packets.push_back(build_segment(from_client(config, Population::flow(client * stride_), tcp::ack)));
+      due_.emplace(due + (due - *first_sent_[client]) + first_timeout, client);
     }
   }
 
   void take(const Forwarded& sent) {
     if (!sent.goes_to_owner(population_)) throw Error("a packet went to a backend that does not own it");
-    const uint64_t phone = Population::number_of(sent.packet.inbound_flow()) / stride_;
-    if (const auto first = std::exchange(first_sent_.at(phone), std::nullopt)) waits.push_back(now() - *first);
+    const uint64_t client = Population::number_of(sent.packet.inbound_flow()) / stride_;
+    if (const auto first = std::exchange(first_sent_.at(client), std::nullopt)) waits.push_back(now() - *first);
   }
 
   [[nodiscard]] size_t waiting() const { return first_sent_.size() - waits.size(); }
@@ -57,7 +57,7 @@ class Movers {
 
   const Population& population_;
   uint64_t stride_;
-  std::vector<std::optional<Instant>> first_sent_;  // Until the phone is rescued.
+  std::vector<std::optional<Instant>> first_sent_;  // Until the client is rescued.
   std::priority_queue<Due, std::vector<Due>, std::greater<>> due_;
 };
 

@@ -17,7 +17,7 @@ class Population {
   // The connections that stay are numbered from zero.
   [[nodiscard]] uint64_t staying() const { return staying_; }
   [[nodiscard]] static Flow flow(uint64_t number);
-  [[nodiscard]] static uint64_t number_of(const Flow& flow) { return flow.phone.tail >> 32; }
+  [[nodiscard]] static uint64_t number_of(const Flow& flow) { return flow.client.tail >> 32; }
   [[nodiscard]] uint32_t owner_of(uint64_t number) const { return owner_of(number, hash_flow(key_, flow(number))); }
   [[nodiscard]] bool is_owner(uint32_t gate, const Flow& flow) const;
 

@@ -4,12 +4,12 @@
 
 #include <deque>
 
-#include "balancer/health/rota.hpp"
+#include "balancer/health/poll_schedule.hpp"
 #include "fleet/base/ports.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/records/commit.hpp"
 #include "fleet/records/view.hpp"
 #include "fleet/set/set_exchange.hpp"
-#include "fleet/base/text.hpp"
 #include "gate/claims/claim_log.hpp"
 #include "lab/bench/scale_wire.hpp"
 #include "lab/fleet/net_namespace.hpp"
@@ -20,7 +20,7 @@
 namespace hover::lab {
 namespace {
 
-constexpr uint64_t phone_prefix = 0xb80d0120;  // 2001:db8::/64, as an Address holds it.
+constexpr uint64_t client_prefix = 0xb80d0120;  // 2001:db8::/64, as an Address holds it.
 constexpr uint64_t epoch = 1;
 constexpr uint64_t founding = 1;
 
@@ -80,9 +80,9 @@ class Puppet {
         channel_(ScaleFleet::address(part, index), stage.keys.control, random_seed()),
         exchange_(channel_, stage.keys.set),
         next_turn_(now() + remix(index) % 400 * 1ms),
-        rota_(index, {}) {
-    rota_.resize(stage.fleet.backends, stage.fleet.balancers, stage.fleet.balancers);
-    if (stage.real == Role::gate) next_turn_ = now() + rota_.round() * index / stage.fleet.balancers;
+        poll_schedule_(index, {}) {
+    poll_schedule_.resize(stage.fleet.backends, stage.fleet.balancers, stage.fleet.balancers);
+    if (stage.real == Role::gate) next_turn_ = now() + poll_schedule_.round() * index / stage.fleet.balancers;
     // Nobody fetches from a puppet gate, and each holder makes its own view of all the backends.
     if (stage.set && part != Role::gate) exchange_.adopt(stage.set->copy);
   }
@@ -106,7 +106,7 @@ class Puppet {
       next_turn_ = time + std::chrono::duration_cast<Duration>(1s / stage_.fleet.changes_per_s());
       if (stage_.strings->deploying) commit_change();
     } else if (stage_.real == Role::gate) {
-      next_turn_ = time + rota_.round();
+      next_turn_ = time + poll_schedule_.round();
       poll();
     } else {
       next_turn_ = time + (stage_.real == Role::controller ? 100ms : 250ms);
@@ -142,15 +142,15 @@ class Puppet {
   }
 
   void play_heir(const Received& received) {
-    const uint32_t testator = index_ % stage_.strings->crashed;
+    const uint32_t list_sender = index_ % stage_.strings->crashed;
     if (now() >= next_turn_) {
-      next_turn_ = now() + Obituary::longest_interval / 4;
-      channel_.send(real(), Wills{.obituary = Obituary{backend_id(testator)}});
+      next_turn_ = now() + DeathNotice::longest_interval / 4;
+      channel_.send(real(), ListUpdates{.death_notice = DeathNotice{backend_id(list_sender)}});
     }
     const auto* query = std::get_if<Query>(&received.message);
     if (query == nullptr) return;
     for (const Orphan& orphan : query->unowned) {
-      if (stage_.population->is_owner(testator, orphan.flow)) stage_.strings->inherit(orphan.flow);
+      if (stage_.population->is_owner(list_sender, orphan.flow)) stage_.strings->inherit(orphan.flow);
     }
   }
 
@@ -273,7 +273,7 @@ class Puppet {
   Channel channel_;
   SetExchange exchange_;
   Instant next_turn_;
-  Rota rota_;
+  PollSchedule poll_schedule_;
   uint32_t briefed_ = index_;  // Its place among its peers, as it tells them in turn what it reaches.
   bool has_told_enough_ = false;
   bool has_told_all_ = false;
@@ -359,7 +359,7 @@ SharedSet first_set(const ScaleFleet& fleet, const SigningKey& signing) {
 }  // namespace
 
 Flow ScaleFleet::flow(uint32_t backend, uint32_t number) {
-  return {{phone_prefix, uint64_t{number} << 32 | backend}, 40'000, 5222};
+  return {{client_prefix, uint64_t{number} << 32 | backend}, 40'000, 5222};
 }
 
 void ScaleFleet::take_addresses() { NetNamespace::current().ip("link set lo up\nroute add local 10.0.0.0/8 dev lo"); }

@@ -51,7 +51,7 @@ class Rescue {
       waiting_ += batch_size;
       for (Bytes& packet : packets) {
         const uint64_t number = random.below(population_.staying());
-        packet = build_segment(from_phone(config_, Population::flow(number), tcp::ack));
+        packet = build_segment(from_client(config_, Population::flow(number), tcp::ack));
         out.add(config_.balancers[0], number, packet);
       }
       out.flush();
@@ -91,7 +91,7 @@ Subject::Load churn(PuppetStrings& strings, double per_s) {
 }
 
 // Real connections through the gate, to a server that only accepts them.
-std::vector<Fd> connect_phones(Subject& gate, const FleetConfig& config) {
+std::vector<Fd> connect_clients(Subject& gate, const FleetConfig& config) {
   const Fd listener = [&] {
     const NetNamespace::Visit visit(gate.host);
     return Fd(checked(socket(AF_INET6, SOCK_STREAM | SOCK_NONBLOCK, 0), "open the server's socket"));
@@ -111,7 +111,7 @@ std::vector<Fd> connect_phones(Subject& gate, const FleetConfig& config) {
   const auto acknowledge = [&](Ipv4 /*source*/, ByteView bytes) {
     Packet syn_ack;
     if (parse(bytes.data(), std::to_address(bytes.end()), syn_ack) != Drop::none || !syn_ack.has(tcp::syn)) return;
-    Segment ack = from_phone(config, syn_ack.outbound_flow(), tcp::ack);
+    Segment ack = from_client(config, syn_ack.outbound_flow(), tcp::ack);
     std::tie(ack.seq, ack.ack) = std::pair(syn_ack.ack, syn_ack.end_seq());
     send(ack);
   };
@@ -121,7 +121,7 @@ std::vector<Fd> connect_phones(Subject& gate, const FleetConfig& config) {
   size_t dialled = 0;
   gate.await("the phones to connect", [&] {
     while (dialled < std::min(wanted, sockets.size() + batch_size))
-      send(from_phone(config, ScaleFleet::flow(0, dialled++), tcp::syn));
+      send(from_client(config, ScaleFleet::flow(0, dialled++), tcp::syn));
     wire.receive(1ms, acknowledge);
     sockaddr_in6 peer{};
     socklen_t size = sizeof peer;
@@ -186,7 +186,7 @@ boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesys
 boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem::path& root) {
   const FleetConfig config = fleet.config();
   Subject gate(fleet, Role::gate, root);
-  const std::vector<Fd> sockets = connect_phones(gate, config);
+  const std::vector<Fd> sockets = connect_clients(gate, config);
   gate.figures["connections"] = sockets.size() - 1;
   gate.await("the balancers to have its claims", [&] {
     const uint64_t before = gate.strings().claims;

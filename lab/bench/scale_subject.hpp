@@ -51,9 +51,9 @@ class Subject {
 
 // Each of these starts a process of its role and returns its figures.
 [[nodiscard]] boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesystem::path& root);
-// A balancer that is given its share of the phones without stamps, and a flood, the moment that it is ready.
+// A balancer that is given its share of the clients without stamps, and a flood, the moment that it is ready.
 [[nodiscard]] boost::json::object measure_newcomer(const ScaleFleet& fleet, const std::filesystem::path& root);
-// A balancer while a third of the backends crash and are removed. All their phones speak, and then redial.
+// A balancer while a third of the backends crash and are removed. All their clients speak, and then redial.
 [[nodiscard]] boost::json::object measure_lost_zone(const ScaleFleet& fleet, const std::filesystem::path& root);
 [[nodiscard]] boost::json::object measure_gate(const ScaleFleet& fleet, const std::filesystem::path& root);
 [[nodiscard]] boost::json::object measure_controller(const ScaleFleet& fleet, const std::filesystem::path& root);

@@ -1,4 +1,4 @@
-// How the benchmark sends a real process phones' packets and questions.
+// How the benchmark sends a real process clients' packets and questions.
 #pragma once
 
 #include "fleet/base/build_packet.hpp"
@@ -13,13 +13,13 @@ inline constexpr uint64_t window_size = 256;
 // Where puppet gates send the packets that a balancer has forwarded to them, at the router's address.
 inline constexpr uint16_t checkers_port = 9;
 
-inline Segment from_phone(const FleetConfig& config, const Flow& flow, uint8_t flags) {
-  return {flow.phone, config.service.ipv6, flow.phone_port, flow.service_port, 1, 1, flags, 1000};
+inline Segment from_client(const FleetConfig& config, const Flow& flow, uint8_t flags) {
+  return {flow.client, config.service.ipv6, flow.client_port, flow.service_port, 1, 1, flags, 1000};
 }
 
 // A SYN, or an ACK of full size, of a flow that no gate has.
 inline Bytes fake_packet(const FleetConfig& config, uint32_t number, bool is_syn) {
-  Segment fake = from_phone(config, ScaleFleet::flow(max_backends, number), is_syn ? tcp::syn : tcp::ack);
+  Segment fake = from_client(config, ScaleFleet::flow(max_backends, number), is_syn ? tcp::syn : tcp::ack);
   fake.payload.resize(is_syn ? 0 : 1200);
   return build_segment(fake);
 }

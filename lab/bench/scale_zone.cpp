@@ -17,7 +17,7 @@ constexpr Duration telling_time = 20s;  // An heir's pass.
 constexpr Duration longest_run = removed_after + telling_time + 15s;
 constexpr Duration first_timeout = 300ms;
 
-// Phones that each send one packet, and repeat it as TCP does until it has arrived. Any thread may say that it has.
+// Clients that each send one packet, and repeat it as TCP does until it has arrived. Any thread may say that it has.
 class Senders {
  public:
   [[nodiscard]] bool add(uint64_t number, Instant time) {
@@ -98,16 +98,16 @@ class ChangeWatch {
   Duration slowest_{};
 };
 
-// The router, which sends the phones' packets and sees which of them reach their owners.
-class Phones {
+// The router, which sends the clients' packets and sees which of them reach their owners.
+class Clients {
  public:
-  Phones(const Subject& balancer, uint32_t lost_gates)
+  Clients(const Subject& balancer, uint32_t lost_gates)
       : population_(balancer.population()),
         key_(balancer.keys.flow),
         config_(balancer.fleet.config()),
         lost_gates_(lost_gates) {}
 
-  // Brings the lost zone's phones that have spoken up to `count`, and the live ones to a third of that. Those are
+  // Brings the lost zone's clients that have spoken up to `count`, and the live ones to a third of that. Those are
   // the half that lack stamps, of the third whose balancer was lost.
   void send(uint64_t count, Instant time) {
     while (orphans_begun_ < count || live_begun_ < count / 3) {
@@ -131,7 +131,7 @@ class Phones {
  private:
   [[nodiscard]] Bytes packet_of(uint64_t number) const {
     const Flow flow = Population::flow(number);
-    Segment segment = from_phone(config_, flow, tcp::ack);
+    Segment segment = from_client(config_, flow, tcp::ack);
     if (const uint32_t owner = population_.owner_of(number); owner < lost_gates_ && number % 2 == 0)
       segment.timestamp = Segment::Timestamp{1, Stamp{backend_id(owner)}.write(hash_flow(key_, flow))};
     return build_segment(segment);
@@ -169,8 +169,8 @@ boost::json::object measure_lost_zone(const ScaleFleet& fleet, const std::filesy
   balancer.await("every claim", [&] { return strings.ready && strings.told_all == fleet.backends; });
   std::this_thread::sleep_for(2s);  // The gates' turns settle.
 
-  Phones phones(balancer, lost_gates);
-  strings.inherit = [orphans = phones.orphans](const Flow& flow) {
+  Clients clients(balancer, lost_gates);
+  strings.inherit = [orphans = clients.orphans](const Flow& flow) {
     orphans->note_arrived(Population::number_of(flow));
   };
   strings.deploying = true;
@@ -182,20 +182,20 @@ boost::json::object measure_lost_zone(const ScaleFleet& fleet, const std::filesy
   const Instant began = now();
   for (Instant time = began; time < began + longest_run; time = now()) {
     const Duration since_removal = time - began - removed_after;
-    if (since_removal > 0s && !strings.removed.exchange(true)) phones.orphans->restart_clocks(time);
+    if (since_removal > 0s && !strings.removed.exchange(true)) clients.orphans->restart_clocks(time);
     strings.replaced = static_cast<uint64_t>(redials * std::clamp(since_removal * 1.0 / telling_time, 0.0, 1.0));
     const double spoken = std::min((time - began) * 1.0 / (removed_after + telling_time), 1.0);
-    phones.send(static_cast<uint64_t>(spoken * redials / balancers_left), time);
+    clients.send(static_cast<uint64_t>(spoken * redials / balancers_left), time);
     changes.look(strings, time);
-    if (since_removal > telling_time && phones.live.are_done() && phones.orphans->are_done()) break;
+    if (since_removal > telling_time && clients.live.are_done() && clients.orphans->are_done()) break;
     std::this_thread::sleep_for(1ms);
   }
   balancer.figures["cores"] = (balancer.cpu_s() - cpu_before) / to_seconds(now() - began);
   balancer.figures["claims_per_s"] =
       static_cast<double>(strings.claims - balancer.population().claims()) / to_seconds(now() - began - removed_after);
   balancer.figures["slowest_change_ms"] = 1000 * to_seconds(changes.slowest());
-  phones.orphans->report("orphan", balancer.figures);
-  phones.live.report("live", balancer.figures);
+  clients.orphans->report("orphan", balancer.figures);
+  clients.live.report("live", balancer.figures);
   balancer.note_memory("most_mb");
   return balancer.figures;
 }

@@ -15,9 +15,9 @@
 #include "lab/bench/upload_wire.hpp"
 #include "lab/fleet/steady_time.hpp"
 #include "os/net/routing.hpp"
+#include "os/net/xdp.hpp"
 #include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
-#include "os/net/xdp.hpp"
 
 namespace hover::lab {
 namespace {
@@ -39,15 +39,15 @@ const uint8_t* upload_from(uint64_t offset) {
 // Three hosts in a row. The devices' names are the machine's only, so that their threads can be found.
 class Path {
  public:
-  Path(bool gated, unsigned backend_cpu, unsigned phone_cpu, unsigned wire_cpu) {
+  Path(bool gated, unsigned backend_cpu, unsigned client_cpu, unsigned wire_cpu) {
     const std::string name = fmt::format("u{:x}", random_seed() >> 32);
-    const std::string phones_side = name + "p";
+    const std::string clients_side = name + "p";
     const std::string backends_side = name + "b";
     device = name + "e";
-    for (const NetNamespace* host : {&phone, &wire_, &server}) host->set("ipv6/conf/default/disable_ipv6", "1");
-    wire_.ip(fmt::format("link add {} up type veth peer name {} netns {}\n", phones_side, name, phone.path()) +
+    for (const NetNamespace* host : {&client, &wire_, &server}) host->set("ipv6/conf/default/disable_ipv6", "1");
+    wire_.ip(fmt::format("link add {} up type veth peer name {} netns {}\n", clients_side, name, client.path()) +
              fmt::format("link add {} up type veth peer name {} netns {}\n", backends_side, device, server.path()));
-    phone.ip(fmt::format(
+    client.ip(fmt::format(
         "link set {0} address {1} up\naddress add 100.64.0.1/24 dev {0}\nneighbour add 100.64.0.2 lladdr {1} dev {0}\n"
         "route add default via 100.64.0.2\n",
         name, link_address));
@@ -58,21 +58,21 @@ class Path {
       run_tool({"ethtool", "-K", its_device, "tx", "off", "gro", "on"});  // XDP loses an unfinished checksum.
       return poll_on(its_device, cpu);
     };
-    take_frames(phone, name, phone_cpu);
+    take_frames(client, name, client_cpu);
     backend_poller = take_frames(server, device, backend_cpu);
 
     const NetNamespace::Visit visit(wire_);
-    const UploadWire constants{device_index(phones_side), device_index(backends_side), gated ? balancer.value : 0,
+    const UploadWire constants{device_index(clients_side), device_index(backends_side), gated ? balancer.value : 0,
                                backend.value};
     program_.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
     program_.load();
-    for (const std::string& side : {phones_side, backends_side}) {
+    for (const std::string& side : {clients_side, backends_side}) {
       attach_native_xdp(device_index(side), program_.program_fd("carry"));
       poll_on(side, wire_cpu);
     }
   }
 
-  NetNamespace phone = NetNamespace::create();
+  NetNamespace client = NetNamespace::create();
   NetNamespace server = NetNamespace::create();
   std::string device;  // The backend's.
   pid_t backend_poller = 0;
@@ -86,13 +86,13 @@ class Path {
 uint64_t upload(const NetNamespace& network, unsigned cpu, const std::atomic<bool>& running) {
   pin_to_cpu(cpu);
   const NetNamespace::Visit visit(network);
-  const Fd phone(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a TCP socket"));
-  set_option(phone.get(), SOL_SOCKET, SO_SNDTIMEO, timeval{.tv_sec = 5});
-  set_option(phone.get(), IPPROTO_TCP, TCP_CONGESTION, "reno");  // It does not pace, and every kernel has it.
+  const Fd client(checked(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a TCP socket"));
+  set_option(client.get(), SOL_SOCKET, SO_SNDTIMEO, timeval{.tv_sec = 5});
+  set_option(client.get(), IPPROTO_TCP, TCP_CONGESTION, "reno");  // It does not pace, and every kernel has it.
   const sockaddr_in name = socket_address(service, port);
-  checked(connect(phone.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "call the server");
+  checked(connect(client.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "call the server");
   uint64_t sent = 0;
-  while (running) sent += checked(send(phone.get(), upload_from(sent), chunk, MSG_NOSIGNAL), "upload");
+  while (running) sent += checked(send(client.get(), upload_from(sent), chunk, MSG_NOSIGNAL), "upload");
   return sent;
 }
 
@@ -102,8 +102,8 @@ void take_upload(const Fd& listener, std::atomic<uint64_t>& received, std::atomi
   own_clock = clock;
   Bytes bytes(chunk);
   while (received == 0) {  // A gate's own call, to see whether the server accepts, is empty.
-    const Fd phone(checked(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept the upload"));
-    while (const size_t size = checked(read(phone.get(), bytes.data(), chunk), "read the upload")) {
+    const Fd client(checked(accept4(listener.get(), nullptr, nullptr, SOCK_CLOEXEC), "accept the upload"));
+    while (const size_t size = checked(read(client.get(), bytes.data(), chunk), "read the upload")) {
       if (std::memcmp(bytes.data(), upload_from(received), size) != 0) throw Error("an upload's bytes are wrong");
       received += size;
     }
@@ -112,10 +112,10 @@ void take_upload(const Fd& listener, std::atomic<uint64_t>& received, std::atomi
 
 // The calling thread is on the backend's core, and so is the gate that it starts.
 UploadFigures time_from_backend(const std::filesystem::path& hover, std::span<const unsigned> cpus, Duration time) {
-  const unsigned phone_cpu = cpus[1 % cpus.size()];
-  const Path path(!hover.empty(), cpus[0], phone_cpu, cpus[2 % cpus.size()]);
+  const unsigned client_cpu = cpus[1 % cpus.size()];
+  const Path path(!hover.empty(), cpus[0], client_cpu, cpus[2 % cpus.size()]);
   const NetNamespace::Visit visit(path.server);
-  const Fd listener = listen_for_phones();
+  const Fd listener = listen_for_clients();
   std::atomic<uint64_t> received = 0;
   std::atomic<clockid_t> servers_clock = CLOCK_THREAD_CPUTIME_ID;
   auto server = std::async(std::launch::async, [&] { take_upload(listener, received, servers_clock); });
@@ -124,7 +124,7 @@ UploadFigures time_from_backend(const std::filesystem::path& hover, std::span<co
   if (!hover.empty()) gate.emplace(hover, path.device).await_accepting();
 
   std::atomic<bool> running = true;
-  auto phone = std::async(std::launch::async, [&] { return upload(path.phone, phone_cpu, running); });
+  auto client = std::async(std::launch::async, [&] { return upload(path.client, client_cpu, running); });
   const absl::Cleanup stop = [&] { running = false; };
   const auto backend_ns = [&] {
     return cpu_ns(clock_of(path.backend_poller)) + cpu_ns(servers_clock) + (gate ? cpu_ns(clock_of(gate->pid())) : 0);
@@ -136,7 +136,7 @@ UploadFigures time_from_backend(const std::filesystem::path& hover, std::span<co
   const UploadFigures figures{8e-9 * bytes / to_seconds(now() - start), 1024 * (backend_ns() - ns_before) / bytes};
   running = false;
   server.get();
-  if (const uint64_t sent = phone.get(); sent != received) throw Error("{} of {} bytes came", received.load(), sent);
+  if (const uint64_t sent = client.get(); sent != received) throw Error("{} of {} bytes came", received.load(), sent);
   return figures;
 }
 

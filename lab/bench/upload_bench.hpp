@@ -12,7 +12,7 @@ struct UploadFigures {
   double backend_ns_per_kib = 0;  // Of its one core: its kernel's, its server's and its gate's.
 };
 
-// One upload by real TCP, with a core each for the backend, the phone and the hop between them, as far as `cpus` go.
+// One upload by real TCP, with a core each for the backend, the client and the hop between them, as far as `cpus` go.
 // The backend's device takes segments one by one, as from a wire, and has GRO. `hover` is the program that runs the
 // gate; without one the path is direct. Throws Error if a byte is wrong or missing.
 [[nodiscard]] UploadFigures time_upload(const std::filesystem::path& hover, std::span<const unsigned> cpus,

@@ -1,4 +1,4 @@
-// The one hop between a phone and a backend. On the fleet's path it wraps the phone's packets as a balancer does.
+// The one hop between a client and a backend. On the fleet's path it wraps the client's packets as a balancer does.
 #include "lab/bench/upload_wire.hpp"
 #include "bpf/frame.hpp"
 
@@ -10,7 +10,7 @@ extern "C" {
 
 extern "C" [[gnu::section("xdp")]] int carry(xdp_md* context) {
   if (context->ingress_ifindex == constants.backends_side) {
-    return call<int>(BPF_FUNC_redirect, constants.phones_side, 0ULL);
+    return call<int>(BPF_FUNC_redirect, constants.clients_side, 0ULL);
   }
   if (constants.balancer != 0) {
     if (call<long>(BPF_FUNC_xdp_adjust_head, context, -int{tunnel_overhead}) != 0) return XDP_DROP;

@@ -6,7 +6,7 @@
 namespace hover::lab {
 
 struct UploadWire {
-  uint32_t phones_side;
+  uint32_t clients_side;
   uint32_t backends_side;
   uint32_t balancer;  // Zero for the direct path.
   uint32_t backend;

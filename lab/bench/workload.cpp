@@ -60,7 +60,7 @@ Workload::Workload(Work work, uint32_t flows, double zipf) : work_(work), zipf_(
 
   // Backends have come and gone since these connections opened, so the table says nothing about them.
   while (flows_.size() < flows) {
-    Draw flow = random_phone();
+    Draw flow = random_client();
     flow.backend = set_.set.backends[random_() % backends].address;
     flows_.push_back(flow);
   }
@@ -128,7 +128,7 @@ void Workload::fill(const TableView& view) {
 }
 
 Workload::Pick Workload::pick(uint32_t part, uint32_t parts) {
-  // A phone sends a keepalive every ten seconds however busy it is, so these are spread evenly, and miss the cache.
+  // A client sends a keepalive every ten seconds however busy it is, so these are spread evenly, and miss the cache.
   if (is_mix() && chance(0.06)) {
     const uint32_t flow = keeping_alive_[random_() % keeping_alive_.size()];
     Pick keepalive{flows_[flow], flow};
@@ -146,7 +146,7 @@ Workload::Pick Workload::pick(uint32_t part, uint32_t parts) {
 }
 
 Draw Workload::fake() {
-  Draw draw = random_phone();
+  Draw draw = random_client();
   if (work_ == Work::ack_flood) {
     draw.shape.bits = Shape::no_payload | (chance(0.5) ? Shape::no_timestamp : 0);
     draw.echo = random_();
@@ -168,9 +168,9 @@ bool Workload::looks_claimed(const Draw& draw) const {
 }
 
 // From 100.64.0.0/10, as behind a carrier's NAT.
-Draw Workload::random_phone() {
+Draw Workload::random_client() {
   const uint64_t bits = random_();
-  return {.phone = 0x6440'0000 | static_cast<uint32_t>(bits & 0x3f'ffff),
+  return {.client = 0x6440'0000 | static_cast<uint32_t>(bits & 0x3f'ffff),
           .seq = static_cast<uint32_t>(random_()),
           .port = static_cast<uint16_t>(bits >> 32)};
 }

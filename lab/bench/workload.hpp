@@ -52,7 +52,7 @@ class Workload {
   [[nodiscard]] bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
   [[nodiscard]] double weight_of(size_t rank) const;  // In proportion to that flow's packets.
   void mix_flows();
-  [[nodiscard]] Draw random_phone();
+  [[nodiscard]] Draw random_client();
   [[nodiscard]] FlowHash hash_of(const Draw& draw) const;
 
   Work work_;

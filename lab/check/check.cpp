@@ -70,7 +70,7 @@ std::string Run::describe(const JoinedConnection& connection) const {
   const Call& call = *connection.call;
   const std::string tail = ipv4_text(address_tail_of(call.flow));
   return fmt::format("phone {}:{}, backend {}, from {} to {}, {} bytes sent",
-                     is_ipv6(call.flow) ? fmt::format("[{}{}]", phone_prefix6, tail) : tail, port_of(call.flow),
+                     is_ipv6(call.flow) ? fmt::format("[{}{}]", client_prefix6, tail) : tail, port_of(call.flow),
                      connection.backend == 0 ? "unknown" : ipv4_text(connection.backend), when(call.at),
                      when(call.ended_at()), call.bytes_sent);
 }

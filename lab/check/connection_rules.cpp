@@ -83,7 +83,7 @@ std::optional<Mishap> first_mishap(const JoinedConnection& connection, const Run
   if (!cause) return mishap;
 
   const auto lost = lost_by_server(connection, run);
-  // A phone that stopped waiting because its backend might have crashed has shown nothing but its wait.
+  // A client that stopped waiting because its backend might have crashed has shown nothing but its wait.
   if (!lost && call.ending == Ending::gave_up && waited_with_excuse) return mishap;
   const Micros ended = lost.value_or(call.ended_at());
   return mishap && mishap->at < ended ? mishap : Mishap{ended, *cause};
@@ -126,8 +126,8 @@ bool is_allowed(const JoinedConnection& connection, Micros mishap_at, const Run&
 Strain::LongWait place_wait(const JoinedConnection& connection, Micros until, const Run& run) {
   const FlowId flow = connection.call->flow;
   const auto machine_of = [&](std::optional<Node> node) { return node ? run.evidence.plan.machine_of(*node) : -1; };
-  const Node router{NodeKind::router, static_cast<int>(router_of_phone(address_tail_of(flow)))};
-  return {until - phone_patience,
+  const Node router{NodeKind::router, static_cast<int>(router_of_client(address_tail_of(flow)))};
+  return {until - client_patience,
           until,
           {machine_of(router), machine_of(host_at(run.evidence.balancer_before(flow, until))),
            machine_of(host_at(connection.backend))}};
@@ -222,13 +222,13 @@ void judge_connects(const Run& run, Report& report) {
   int64_t failed = 0;
   for (const JoinedConnection& connection : run.connections) {
     const Call& call = *connection.call;
-    if (connection.connected() && call.connect_took <= phone_patience) {
+    if (connection.connected() && call.connect_took <= client_patience) {
       ++succeeded;
       ++report.services.at(run.service_of(connection)).connected;
       continue;
     }
     const bool excused =
-        !run.evidence.losses.of(call.flow, call.at, std::min(call.ended_at(), call.at + phone_patience)).empty() ||
+        !run.evidence.losses.of(call.flow, call.at, std::min(call.ended_at(), call.at + client_patience)).empty() ||
         std::ranges::any_of(connection.syns, [&](const Syn& syn) { return excusing.contains(syn.at); });
     if (!excused) ++report.services.at(run.service_of(connection)).not_connected;
     if (!excused && ++failed <= max_examples) report.examples.push_back("did not connect: " + run.describe(connection));

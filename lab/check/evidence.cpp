@@ -12,7 +12,7 @@ JoinedConnection join(const Call& call, const RunEvidence& evidence) {
   JoinedConnection connection{.call = &call, .backend = call.backend};
   const Micros handshake_over = connection.connected() ? call.connected_at() : call.ended_at();
   // A router reads its clock once for a batch, so its times can be early. The sequence number tells this call's SYNs
-  // from those of the 5-tuple's last phone.
+  // from those of the 5-tuple's last client.
   const Micros earliest = call.at - one_second;
   connection.syns = evidence.syns.of(call.flow, earliest, handshake_over);
   while (!connection.syns.empty() && connection.syns.front().seq != connection.syns.back().seq) {
@@ -20,7 +20,7 @@ JoinedConnection join(const Call& call, const RunEvidence& evidence) {
   }
   if (!connection.connected() || connection.syns.empty()) return connection;
 
-  // An idle phone never hears its backend's name. It took the first SYN-ACK that fitted.
+  // An idle client never hears its backend's name. It took the first SYN-ACK that fitted.
   for (const SynAck& syn_ack : evidence.syn_acks.of(call.flow, earliest, handshake_over)) {
     if (syn_ack.ack != connection.syns.back().seq + 1) continue;
     if (call.backend != 0 && syn_ack.backend != call.backend) continue;

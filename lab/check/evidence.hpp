@@ -66,7 +66,7 @@ struct RunEvidence {
   std::vector<MachineLoad> loads;
 };
 
-// A phone's call, joined with the handshake that the router saw.
+// A client's call, joined with the handshake that the router saw.
 struct JoinedConnection {
   const Call* call = nullptr;
   std::span<const Syn> syns;        // Those that went on to a balancer.
@@ -74,7 +74,7 @@ struct JoinedConnection {
   uint32_t backend = 0;             // 0 if none is known.
 
   [[nodiscard]] bool connected() const { return call->ending != Ending::never_connected; }
-  // When the phone sent the SYN that `syn_ack` answers. The router's times can be early.
+  // When the client sent the SYN that `syn_ack` answers. The router's times can be early.
   [[nodiscard]] Micros accepted_syn_at() const {
     return std::max(call->at, syns[std::min(syn_ack->syn, syns.size() - 1)].at);
   }

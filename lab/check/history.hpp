@@ -42,7 +42,7 @@ struct Stint {
 // What happened to one backend host.
 struct BackendHistory {
   Spans out;
-  Spans lossy;         // Its links to all balancers lost packets at random. Its phones may wait.
+  Spans lossy;         // Its links to all balancers lost packets at random. Its clients may wait.
   Spans suspect;       // Its links to all balancers, or to the routers, lost some packets. It is due no share.
   Spans crashed;       // Killed or stopped by an event, so that its connections are not expected to last.
   Spans down;          // That, or restarted by a deploy.

@@ -20,7 +20,7 @@ int64_t ahead_of_pace(const Drain& drain, int64_t held, std::vector<Micros> clos
 
 }  // namespace
 
-// A phone learns late that its connection is over, so only those that last another second count against a cap.
+// A client learns late that its connection is over, so only those that last another second count against a cap.
 void judge_occupancy(const Run& run, Report& report) {
   const int64_t cap = run.scenario.fleet.max_connections;
   for (const auto& [address, samples] : run.occupancy.by_backend()) {
@@ -60,7 +60,7 @@ void judge_paced_drains(const Run& run, Report& report) {
   }
 }
 
-// A phone dials again as soon as it is reset. The busiest second may begin at any moment.
+// A client dials again as soon as it is reset. The busiest second may begin at any moment.
 void measure_reconnects(const Run& run, Report& report) {
   std::vector<Micros> times;
   for (const Call& call : run.evidence.calls.all()) {

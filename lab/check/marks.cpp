@@ -71,7 +71,7 @@ Bytes build_probe(uint32_t balancer, uint32_t serial) {
 }
 
 bool is_probe(const uint8_t* bytes, const Packet& packet) {
-  return bytes[marks_of(packet).hops] == probe_hops && !phone_tail(packet.source);
+  return bytes[marks_of(packet).hops] == probe_hops && !client_tail(packet.source);
 }
 
 Address fake_address(bool ipv6, uint32_t tail) {
@@ -79,8 +79,8 @@ Address fake_address(bool ipv6, uint32_t tail) {
   return ipv6 ? with_tail(prefix, tail) : address4(fake_block + tail % fake_block_size);
 }
 
-Address phone_address(FlowId flow) {
-  static const Address prefix = parse_address(phone_prefix6).value();
+Address client_address(FlowId flow) {
+  static const Address prefix = parse_address(client_prefix6).value();
   return is_ipv6(flow) ? with_tail(prefix, address_tail_of(flow)) : address4(address_tail_of(flow));
 }
 
@@ -97,18 +97,18 @@ bool is_in_vip_block(const Address& address) {
   return std::equal(address.data(), address.data() + address.size() - 1, first.data());
 }
 
-std::optional<uint32_t> phone_tail(const Address& address) {
-  static const Address prefix = parse_address(phone_prefix6).value();
+std::optional<uint32_t> client_tail(const Address& address) {
+  static const Address prefix = parse_address(client_prefix6).value();
   const uint32_t tail = load32(address.data() + address.size() - 4);
   const bool ours =
-      router_of_phone(tail) < max_lab_routers && (address.is_ipv4() || address == with_tail(prefix, tail));
+      router_of_client(tail) < max_lab_routers && (address.is_ipv4() || address == with_tail(prefix, tail));
   return ours ? std::optional(tail) : std::nullopt;
 }
 
 std::optional<FlowId> id_of(const Flow& flow) {
-  const auto tail = phone_tail(flow.phone);
+  const auto tail = client_tail(flow.client);
   if (!tail) return std::nullopt;
-  return flow_id(!flow.phone.is_ipv4(), *tail, flow.phone_port);
+  return flow_id(!flow.client.is_ipv4(), *tail, flow.client_port);
 }
 
 }  // namespace hover::lab

@@ -1,4 +1,4 @@
-// What the router writes into phones' packets, so that a kernel filter with no state can pick out the few that the
+// What the router writes into clients' packets, so that a kernel filter with no state can pick out the few that the
 // observer needs. The marks are in IP header fields that neither the product nor TCP reads.
 //
 //   hop limit 128 and up   the packet's connection is on the backend 10.H.x.y, where H is the hop limit, and x.y is the
@@ -38,15 +38,15 @@ void mark_try(uint8_t* bytes, const Packet& packet, uint32_t earlier_tries);
 [[nodiscard]] Bytes build_probe(uint32_t balancer, uint32_t serial);
 [[nodiscard]] bool is_probe(const uint8_t* bytes, const Packet& packet);
 
-// The address that ends in `tail` among those that no phone has. Floods and probes come from there.
+// The address that ends in `tail` among those that no client has. Floods and probes come from there.
 [[nodiscard]] Address fake_address(bool ipv6, uint32_t tail);
-[[nodiscard]] Address phone_address(FlowId flow);
+[[nodiscard]] Address client_address(FlowId flow);
 [[nodiscard]] Address service_address(bool ipv6, int service = 0);
 [[nodiscard]] bool is_in_vip_block(const Address& address);
 
-// The last 32 bits of a real phone's address.
-[[nodiscard]] std::optional<uint32_t> phone_tail(const Address& address);
-// Empty unless the flow is a real phone's.
+// The last 32 bits of a real client's address.
+[[nodiscard]] std::optional<uint32_t> client_tail(const Address& address);
+// Empty unless the flow is a real client's.
 [[nodiscard]] std::optional<FlowId> id_of(const Flow& flow);
 
 }  // namespace hover::lab

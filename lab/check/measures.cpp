@@ -58,7 +58,7 @@ double least_packets_per_s(const Run& run) {
   std::vector<double> seconds((run.history.finished - run.history.began) / one_second);
   for (const RouterTally& tally : run.evidence.tallies) {
     const Micros since = tally.at - run.history.began;
-    if (since > 0 && since / one_second < std::ssize(seconds)) seconds[since / one_second] += tally.phone_packets;
+    if (since > 0 && since / one_second < std::ssize(seconds)) seconds[since / one_second] += tally.client_packets;
   }
   constexpr int window_s = 5;
   std::vector<double> means;
@@ -74,7 +74,7 @@ void measure_load(const Run& run, Report& report) {
   const History& history = run.history;
   int64_t packets = 0;
   for (const RouterTally& tally : run.evidence.tallies) {
-    if (tally.at > history.began && tally.at <= history.finished) packets += tally.phone_packets;
+    if (tally.at > history.began && tally.at <= history.finished) packets += tally.client_packets;
     report.flood_flows += tally.flood_flows;
   }
   const double duration_s = static_cast<double>(history.finished - history.began) / one_second;
@@ -164,7 +164,7 @@ std::vector<MovedWaitBin> moved_waits(const Scenario& scenario, const RunEvidenc
   return bins;
 }
 
-// A phone's router is on its machine, so these records are all here.
+// A client's router is on its machine, so these records are all here.
 void condense_waits(const Scenario& scenario, const Folder& folder) {
   const auto path = folder.records();
   const RunEvidence evidence{.facts = read_facts(folder),

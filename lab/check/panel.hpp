@@ -7,7 +7,7 @@
 
 namespace hover::lab {
 
-// The machines that judge one run. Each applies every rule to its own phones' connections, and a rule that needs to
+// The machines that judge one run. Each applies every rule to its own clients' connections, and a rule that needs to
 // know about all connections pools its figures here. So all must make the same calls in the same order. Only the first
 // machine's report is whole. This class is a panel of one.
 class Panel {

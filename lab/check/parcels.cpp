@@ -14,7 +14,7 @@ template <typename Record>
 void pack(const Plan& plan, const fs::path& records, const fs::path& parcels) {
   std::map<int, RecordWriter<Record>> writers;
   for (const Record& record : read_records<Record>(records)) {
-    const auto router = static_cast<int>(router_of_phone(address_tail_of(record.flow)));
+    const auto router = static_cast<int>(router_of_client(address_tail_of(record.flow)));
     const int machine = plan.machine_of({NodeKind::router, router});
     if (!writers.contains(machine)) {
       fs::create_directories(parcels / std::to_string(machine));

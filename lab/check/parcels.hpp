@@ -1,6 +1,6 @@
 #pragma once
 
-// Which machine needs which records. A connection is judged on its phone's machine, which has most of them already.
+// Which machine needs which records. A connection is judged on its client's machine, which has most of them already.
 
 #include <filesystem>
 #include <string>
@@ -9,7 +9,7 @@
 
 namespace hover::lab {
 
-// Moves what this machine's servers and observers saw into `parcels`/N, where N is the machine of each record's phone.
+// Moves what this machine's servers and observers saw into `parcels`/N, where N is the machine of each record's client.
 void pack_parcels(const Plan& plan, const std::filesystem::path& records, const std::filesystem::path& parcels);
 
 // Whether every machine needs this file, to know what happened to the fleet.

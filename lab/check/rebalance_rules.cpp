@@ -10,7 +10,7 @@
 namespace hover::lab {
 namespace {
 
-// The product stops at 1.05. The rest is for phones that come and go before the next sample.
+// The product stops at 1.05. The rest is for clients that come and go before the next sample.
 constexpr double most_crowding = 1.10;
 
 // By how many the closes of any stretch of time were more than `rate` allows in that time and another second.

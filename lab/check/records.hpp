@@ -1,6 +1,6 @@
 #pragma once
 
-// What routers, observers, servers and phones write down (record_file.hpp). With the timeline's facts, it is all that
+// What routers, observers, servers and clients write down (record_file.hpp). With the timeline's facts, it is all that
 // the checker knows. A node is named by its IPv4 address in host byte order, so a backend that is replaced is another
 // host. Flood packets appear in no record but RouterTally.
 
@@ -17,19 +17,19 @@ namespace hover::lab {
 using Micros = int64_t;
 inline constexpr Micros one_millisecond = 1'000;
 inline constexpr Micros one_second = 1'000'000;
-// How long a phone may wait for a connection or an answer.
-inline constexpr Micros phone_patience = 10 * one_second;
+// How long a client may wait for a connection or an answer.
+inline constexpr Micros client_patience = 10 * one_second;
 
 [[nodiscard]] constexpr Micros micros(double seconds) { return static_cast<Micros>(seconds * one_second); }
 [[nodiscard]] constexpr Micros micros(LabTime time) {
   return std::chrono::duration_cast<std::chrono::microseconds>(time).count();
 }
 
-// A phone's end of a 5-tuple. The last 32 bits of their addresses tell the lab's phones of one family apart.
+// A client's end of a 5-tuple. The last 32 bits of their addresses tell the lab's clients of one family apart.
 using FlowId = uint64_t;
 
-[[nodiscard]] constexpr FlowId flow_id(bool ipv6, uint32_t address_tail, uint16_t phone_port) {
-  return (static_cast<FlowId>(ipv6) << 48U) | (FlowId{address_tail} << 16U) | phone_port;
+[[nodiscard]] constexpr FlowId flow_id(bool ipv6, uint32_t address_tail, uint16_t client_port) {
+  return (static_cast<FlowId>(ipv6) << 48U) | (FlowId{address_tail} << 16U) | client_port;
 }
 
 [[nodiscard]] constexpr bool is_ipv6(FlowId flow) { return flow >> 48U != 0; }
@@ -38,7 +38,7 @@ using FlowId = uint64_t;
 
 // ---- Written by the router ----
 
-// A phone's SYN that went on to a balancer, retransmissions too. `at` is when it left the phone.
+// A client's SYN that went on to a balancer, retransmissions too. `at` is when it left the client.
 struct Syn {
   static constexpr std::string_view record_name = "syn";
   Micros at;
@@ -47,7 +47,7 @@ struct Syn {
   uint32_t balancer;
 };
 
-// A SYN-ACK that went on to a phone. `at` is when it reached the router.
+// A SYN-ACK that went on to a client. `at` is when it reached the router.
 struct SynAck {
   static constexpr std::string_view record_name = "synack";
   Micros at;
@@ -57,13 +57,13 @@ struct SynAck {
   uint64_t syn = 0;  // Which of the call's SYNs the backend took, from 0.
 };
 
-// A RST that went on to a balancer or to a phone. `at` is when the router passed it on, or for a backend's, got it.
+// A RST that went on to a balancer or to a client. `at` is when the router passed it on, or for a backend's, got it.
 struct Reset {
   static constexpr std::string_view record_name = "reset";
   Micros at;
   FlowId flow;
   uint32_t seq;
-  uint32_t backend;  // The sender, or 0 for the phone.
+  uint32_t backend;  // The sender, or 0 for the client.
 };
 
 // A packet other than a SYN that went to another balancer than its flow's previous packet.
@@ -94,8 +94,8 @@ struct EcmpChange {
 struct RouterTally {
   static constexpr std::string_view record_name = "tally";
   Micros at;
-  uint32_t phone_packets;  // From real phones, before `loss`.
-  int32_t flood_flows;     // Those that a machine made, or that a router had no balancer for.
+  uint32_t client_packets;  // From real clients, before `loss`.
+  int32_t flood_flows;      // Those that a machine made, or that a router had no balancer for.
 };
 
 // ---- Written by any part of the lab that carries packets ----
@@ -104,12 +104,12 @@ struct RouterTally {
 // `loss` and the scenario's faults are not counted. It explains a failure, and excuses none.
 struct Hindrance {
   static constexpr std::string_view record_name = "hindrance";
-  enum class Place : uint32_t { routers, tunnel, phones, devices, backlog };
+  enum class Place : uint32_t { routers, tunnel, clients, devices, backlog };
   Micros at;
   uint32_t machine;
   Place place;
   uint64_t dropped;
-  Micros longest_hold;  // Beyond a phone's round trip. 0 if it is not known.
+  Micros longest_hold;  // Beyond a client's round trip. 0 if it is not known.
 };
 
 // ---- Written by each machine's supervisor ----
@@ -123,7 +123,7 @@ struct MachineLoad {
   float stolen;
 };
 
-struct Holdings {
+struct SavedState {
   double resident_mb = 0;
   double descriptors = 0;
   double bpf_maps = 0;
@@ -138,12 +138,12 @@ struct Footprint {
   std::array<char, 16> program;  // Ended by a zero.
   int32_t machine;
   int32_t pid;
-  Holdings holdings;
+  SavedState saved_state;
 };
 
 // ---- Written by the observer of what balancers send ----
 
-// A phone's packet, other than a SYN, that was forwarded to a backend's host. The observer may leave out those that it
+// A client's packet, other than a SYN, that was forwarded to a backend's host. The observer may leave out those that it
 // knows to be at their own backend.
 struct Delivery {
   static constexpr std::string_view record_name = "delivery";
@@ -153,14 +153,14 @@ struct Delivery {
   uint32_t backend;
 };
 
-// A lookup for a phone's flow. One of a fan-out is enough.
+// A lookup for a client's flow. One of a fan-out is enough.
 struct LookupSeen {
   static constexpr std::string_view record_name = "lookup";
   Micros at;
   FlowId flow;
 };
 
-// A packet that a balancer forwarded by the table of one backend set. The last sighting of each counter must be
+// A packet that a balancer forwarded by the table of one backend set. The last socket entry of each counter must be
 // written, and more are harmless.
 struct TableUse {
   static constexpr std::string_view record_name = "table";
@@ -181,7 +181,7 @@ struct ServerEvent {
   Kind kind;
 };
 
-// ---- Written by phones ----
+// ---- Written by clients ----
 
 enum class Ending : uint8_t {
   never_connected,
@@ -197,7 +197,7 @@ enum class Ending : uint8_t {
   failed_final_check,
 };
 
-// One phone's connection, written when it ends. `at` is when the phone began to connect.
+// One client's connection, written when it ends. `at` is when the client began to connect.
 struct Call {
   static constexpr std::string_view record_name = "call";
   Micros at;
@@ -207,13 +207,13 @@ struct Call {
   uint64_t bytes_sent;
   uint32_t backend;  // From its first answer, or 0.
   Ending ending;
-  bool surge;  // A surge's phone that began within the surge's time.
+  bool surge;  // A surge's client that began within the surge's time.
 
   [[nodiscard]] Micros connected_at() const { return at + connect_took; }
   [[nodiscard]] Micros ended_at() const { return at + lasted; }
 };
 
-// The phone whose connection on `flow` had ended was answered on a new one.
+// The client whose connection on `flow` had ended was answered on a new one.
 struct Comeback {
   static constexpr std::string_view record_name = "comeback";
   Micros at;
@@ -236,10 +236,10 @@ struct Wait {
   static constexpr std::string_view record_name = "wait";
   Micros at;
   FlowId flow;
-  Micros added;  // Beyond the phone's round trip.
+  Micros added;  // Beyond the client's round trip.
 };
 
-// One phone process's answered messages that fell due in one second of the scenario, by their added wait.
+// One client process's answered messages that fell due in one second of the scenario, by their added wait.
 struct WaitTally {
   static constexpr std::string_view record_name = "waittally";
   uint32_t second;
@@ -251,7 +251,7 @@ struct WaitTally {
   uint32_t fresh_over_1_s;
 };
 
-// One bin of a phone process's histogram of all added waits.
+// One bin of a client process's histogram of all added waits.
 struct WaitBin {
   static constexpr std::string_view record_name = "waitbin";
   Micros added;  // The longest wait in the bin.

@@ -62,7 +62,7 @@ struct Report {
   int64_t false_withdrawals = 0;
   WaitSummary added_wait_ms;
   WaitSummary moved_wait_ms;
-  WaitSummary offline_ms;  // It counts phones in place of messages.
+  WaitSummary offline_ms;  // It counts clients in place of messages.
   double peak_load = 0;
   int64_t over_cap = 0;
   int64_t closed_ahead_of_pace = 0;
@@ -71,8 +71,8 @@ struct Report {
   RateSummary reconnects_per_s;
   std::vector<ServiceReport> services;
 
-  int64_t calls = 0;               // Connections that phones attempted.
-  double least_packets_per_s = 0;  // Over any 5 s. The mean hides phones that gave way during a fault.
+  int64_t calls = 0;               // Connections that clients attempted.
+  double least_packets_per_s = 0;  // Over any 5 s. The mean hides clients that gave way during a fault.
   int64_t lost_with_backend = 0;
   int64_t lookups = 0;
   int64_t share_pools = 0;                 // Backends, or pools of them, whose share was judged.

@@ -26,7 +26,7 @@ ResetCause ask_server(const JoinedConnection& connection, const Run& run) {
   if (last->kind == ServerEvent::Kind::accepted) return {"still_held", "its server had held it since " + when};
   if (last->kind == ServerEvent::Kind::hung_up) return {"closed_on_server", "its server saw it close at " + when};
 
-  const auto resets = run.evidence.resets.of(call.flow, call.at - phone_patience, last->at);
+  const auto resets = run.evidence.resets.of(call.flow, call.at - client_patience, last->at);
   if (const auto* own = last_of(resets, [](const Reset& reset) { return reset.backend == 0; })) {
     return {"phone_reset_server", fmt::format("its server lost it at {}, after a RST from the phone's address at {}",
                                               when, run.when(own->at))};

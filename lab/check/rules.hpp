@@ -22,14 +22,14 @@ struct Run {
   [[nodiscard]] int service_at(uint32_t backend) const;
   // Such as "12.345 s", counted from the scenario's time 0.
   [[nodiscard]] std::string when(Micros time) const;
-  // Its phone, its backend and its life, for an example.
+  // Its client, its backend and its life, for an example.
   [[nodiscard]] std::string describe(const JoinedConnection& connection) const;
 
   const Scenario& scenario;
   const RunEvidence& evidence;
   Panel& panel;
   History history;
-  std::vector<JoinedConnection> connections;  // This machine's phones', in order of flow and then of time.
+  std::vector<JoinedConnection> connections;  // This machine's clients', in order of flow and then of time.
   Occupancy occupancy{history};               // Empty until judge() fills it.
 };
 
@@ -40,9 +40,9 @@ inline constexpr double most_share_error = 0.10;
 inline constexpr double least_connect_success = 0.999;
 
 // connection_rules.cpp
-// When the server lost the connection, if it did. A quiet phone finds out much later, or never.
+// When the server lost the connection, if it did. A quiet client finds out much later, or never.
 [[nodiscard]] std::optional<Micros> lost_by_server(const JoinedConnection& connection, const Run& run);
-// When it was reset, by its server's record or else its phone's.
+// When it was reset, by its server's record or else its client's.
 [[nodiscard]] std::optional<Micros> reset_at(const JoinedConnection& connection, const Run& run);
 // Whether its backend's crash or drain allows for a mishap at that time.
 [[nodiscard]] bool is_ended_by_backend(const JoinedConnection& connection, Micros time, const Run& run);

@@ -109,12 +109,12 @@ json::object Strain::to_json() const {
       holds[place_names[place]] =
           column([&](const Second& second) { return second.longest_hold[place] / one_millisecond; });
     }
-    const auto [phones, balancers, backends] = machine.long_waits;
+    const auto [clients, balancers, backends] = machine.long_waits;
     machines.push_back({{"dropped", std::move(dropped)},
                         {"longest_hold_ms", std::move(holds)},
                         {"busy_percent", column([](const Second& second) { return percent(second.busy); })},
                         {"stolen_percent", column([](const Second& second) { return percent(second.stolen); })},
-                        {"long_waits", {{"phone", phones}, {"balancer", balancers}, {"backend", backends}}}});
+                        {"long_waits", {{"phone", clients}, {"balancer", balancers}, {"backend", backends}}}});
   }
   return {{"first_s", first_second_},
           {"long_waits", long_waits_},
@@ -132,9 +132,9 @@ std::string Strain::describe(const Machine& machine) const {
     text +=
         fmt::format("; in {} of the seconds from {} s to {} s", hindered.size(), hindered.front(), hindered.back() + 1);
   }
-  const auto [phones, balancers, backends] = machine.long_waits;
-  if (phones + balancers + backends > 0) {
-    text += fmt::format("; it had the phone of {} long waits, the balancer of {} and the backend of {}", phones,
+  const auto [clients, balancers, backends] = machine.long_waits;
+  if (clients + balancers + backends > 0) {
+    text += fmt::format("; it had the phone of {} long waits, the balancer of {} and the backend of {}", clients,
                         balancers, backends);
   }
   return text;

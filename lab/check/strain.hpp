@@ -17,7 +17,7 @@ class Strain {
   struct LongWait {
     Micros from = 0;
     Micros to = 0;
-    std::array<int, 3> machines{};  // Its phone's, its balancer's and its backend's.
+    std::array<int, 3> machines{};  // Its client's, its balancer's and its backend's.
   };
 
   Strain() = default;

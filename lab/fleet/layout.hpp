@@ -2,7 +2,7 @@
 
 // Where everything in a lab is: its nodes' addresses and its files.
 //
-//   phone namespaces =TUN= router:R --+                 +-- balancer:N
+//   client namespaces =TUN= router:R --+                 +-- balancer:N
 //                                     +-- the fabric ---+-- backend:N (gate and server)
 //                          operator --+                 +-- control:N (controller and etcd)
 //
@@ -51,23 +51,24 @@ inline constexpr std::uint32_t any_generation_mask = ipv4(255, 128, 255, 255);
 // The fabric's end of the host's veth, such as "balancer3" or "backend12".
 [[nodiscard]] std::string fabric_device_of(Node node);
 
-// Each router has two phone namespaces, with and without TCP timestamps. Each owns a block of 100.64.0.0/10, and a
-// program there can bind to any address in it. A phone's IPv6 address is phone_prefix6 and then those 32 bits.
+// Each router has two client namespaces, with and without TCP timestamps. Each owns a block of 100.64.0.0/10, and a
+// program there can bind to any address in it. A client's IPv6 address is client_prefix6 and then those 32 bits.
 // Address 1 of a block is for `hover-lab exec`.
-inline constexpr std::uint32_t phone_block_size = 4096;
-inline constexpr std::uint32_t first_phone_block = ipv4(100, 64, 0, 0);
-inline constexpr std::string_view phone_prefix6 = "2001:db8:1::";
-[[nodiscard]] constexpr std::uint32_t phone_block(int router, bool timestamps) {
-  return first_phone_block + (static_cast<std::uint32_t>(router) * 2 + (timestamps ? 0 : 1)) * phone_block_size;
+inline constexpr std::uint32_t client_block_size = 4096;
+inline constexpr std::uint32_t first_client_block = ipv4(100, 64, 0, 0);
+inline constexpr std::string_view client_prefix6 = "2001:db8:1::";
+[[nodiscard]] constexpr std::uint32_t client_block(int router, bool timestamps) {
+  return first_client_block + (static_cast<std::uint32_t>(router) * 2 + (timestamps ? 0 : 1)) * client_block_size;
 }
-// The router in front of a phone, from the last 32 bits of its address. At least max_lab_routers for any other address.
-[[nodiscard]] constexpr std::uint32_t router_of_phone(std::uint32_t address) {
-  return (address - first_phone_block) / (2 * phone_block_size);
+// The router in front of a client, from the last 32 bits of its address. At least max_lab_routers for any other
+// address.
+[[nodiscard]] constexpr std::uint32_t router_of_client(std::uint32_t address) {
+  return (address - first_client_block) / (2 * client_block_size);
 }
-// Each of a router's phone processes has a few addresses of both blocks.
+// Each of a router's client processes has a few addresses of both blocks.
 inline constexpr std::uint32_t addresses_per_worker = 8;
-[[nodiscard]] constexpr int worker_of_phone(std::uint32_t address) {
-  return static_cast<int>(address % phone_block_size / addresses_per_worker) - 1;
+[[nodiscard]] constexpr int worker_of_client(std::uint32_t address) {
+  return static_cast<int>(address % client_block_size / addresses_per_worker) - 1;
 }
 
 // The files of one lab on one machine.

@@ -7,7 +7,7 @@
 
 namespace hover::lab {
 
-// One end of the link between a router and its crowds of light phones. Both are on the fabric's loopback, where a
+// One end of the link between a router and its crowds of light clients. Both are on the fabric's loopback, where a
 // datagram carries hundreds of IP packets back to back, so a packet costs no system call.
 class LightLink {
  public:

@@ -1,4 +1,4 @@
-// Takes phones' packets off the tunnel's device into a ring. That spares each a system call, holds far more than the
+// Takes clients' packets off the tunnel's device into a ring. That spares each a system call, holds far more than the
 // device can, and leaves the device's own queue to control traffic. Some are taken sooner, as they leave their host.
 #include <linux/pkt_cls.h>
 
@@ -27,7 +27,7 @@ HOVER_INLINE uint8_t* copy_tunnelled(__sk_buff* context, uint32_t at, uint64_t& 
   if (size <= outer_size) return nullptr;
   if (call<long>(BPF_FUNC_skb_load_bytes, context, at, packet, size) != 0) return nullptr;
   // The kernel has yet to finish a checksum that a socket asked for.
-  return is_phone_traffic(packet) && load16(packet + outer_size - 2) == 0 ? packet : nullptr;
+  return is_client_traffic(packet) && load16(packet + outer_size - 2) == 0 ? packet : nullptr;
 }
 
 HOVER_INLINE bool keep(uint8_t* packet, uint64_t size) {

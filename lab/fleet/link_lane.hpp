@@ -14,7 +14,7 @@ namespace hover::lab {
 // It is deep, so that a machine whose host takes its cores away for a while loses nothing.
 class LinkLane {
  public:
-  // What waits longer is dropped. A phone outlasts two such waits, but not a few losses in a row.
+  // What waits longer is dropped. A client outlasts two such waits, but not a few losses in a row.
   static constexpr Duration patience = 4s;
 
   struct Batch {

@@ -19,8 +19,8 @@
 #include "lab/fleet/return_path.hpp"
 #include "lab/fleet/tasks.hpp"
 #include "os/net/host_facts.hpp"
-#include "os/sockets/socket.hpp"
 #include "os/net/traffic_control.hpp"
+#include "os/sockets/socket.hpp"
 
 namespace hover::lab {
 namespace {
@@ -34,10 +34,10 @@ constexpr Duration longest_round = 16ms;
 constexpr int machines_per_reply_round = 48;
 constexpr Duration longest_turn = 2ms;  // What has come is sorted this often.
 constexpr int most_reads_per_turn = 1024;
-// The tunnel stands for the network, which does not slow down when the hosts are busy. But phones' lanes can fill every
-// core, and must leave the routers some.
+// The tunnel stands for the network, which does not slow down when the hosts are busy. But clients' lanes can fill
+// every core, and must leave the routers some.
 constexpr int link_niceness = -10;
-constexpr int phone_lane_niceness = -5;
+constexpr int client_lane_niceness = -5;
 // These queues are emptied every turn. They fill only while the machine stands still, and hold a second or two of that.
 constexpr int buffer_bytes = 32 << 20;
 constexpr int queue_packets = 32'000;  // About the most that a device may have.
@@ -57,7 +57,7 @@ std::size_t room_towards(const sockaddr_in& address, const std::string& name) {
 
 std::uint32_t destination_of(ByteView packet) { return load32(&packet[16]); }
 
-bool is_data(ByteView packet) { return packet.size() > outer_size && is_phone_traffic(packet.data()); }
+bool is_data(ByteView packet) { return packet.size() > outer_size && is_client_traffic(packet.data()); }
 
 BpfObject load_exit() {
   BpfObject program(embedded::link_exit_bpf());
@@ -244,7 +244,7 @@ void MachineLink::sort(ByteView packet, LabTime sent) {
 }
 
 void MachineLink::deliver_forever(LinkLane& lane) {
-  hurry("tunnel-lane", &lane == &lanes_.front() ? link_niceness : phone_lane_niceness);
+  hurry("tunnel-lane", &lane == &lanes_.front() ? link_niceness : client_lane_niceness);
   const Fd veths(checked(::socket(AF_PACKET, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a packet socket"));
   std::vector<iovec> packets;
   std::vector<mmsghdr> messages;

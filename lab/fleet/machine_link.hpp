@@ -23,7 +23,7 @@ namespace hover::lab {
 // network costs far more by the datagram than by the byte. Its threads run until the sandbox ends.
 //
 //   the device "tunnel" --+                          +-- a lane for control traffic ---- the device "tunnel"
-//                         +-- a datagram a round --> +-- lanes for phones' packets ------ hosts' veths, or else that
+//                         +-- a datagram a round --> +-- lanes for clients' packets ------ hosts' veths, or else that
 //                         device
 //      routers' bundles --+      to each machine     +-- routers' bundles
 //

@@ -19,11 +19,11 @@ using Mac = std::array<std::uint8_t, ETH_ALEN>;
 constexpr Mac fabric_mac{2, 0, 0, 0, 0, 1};
 constexpr Mac host_mac{2, 0, 0, 0, 0, 2};
 // Without a table of its own, a namespace shares the machine's, and a dump of its sockets walks all of them.
-constexpr std::string_view phone_socket_buckets = "131072";
-constexpr int phone_queue_packets = 30000;
-constexpr int phone_prefix_bits = 20;
+constexpr std::string_view client_socket_buckets = "131072";
+constexpr int client_queue_packets = 30000;
+constexpr int client_prefix_bits = 20;
 constexpr int doomed_group = 1;
-static_assert(phone_block_size == 1U << (32U - phone_prefix_bits));
+static_assert(client_block_size == 1U << (32U - client_prefix_bits));
 
 // A new namespace copies these from the machine.
 void accept_any_source(const NetNamespace& space) {
@@ -99,8 +99,8 @@ sockaddr_ll link_address_of(Node host) {
   return address;
 }
 
-std::string phone_ipv6_text(std::uint32_t address) {
-  return fmt::format("{}{:x}:{:x}", phone_prefix6, address >> 16U, address & 0xffffU);
+std::string client_ipv6_text(std::uint32_t address) {
+  return fmt::format("{}{:x}:{:x}", client_prefix6, address >> 16U, address & 0xffffU);
 }
 
 }  // namespace
@@ -206,25 +206,25 @@ void Network::remove(std::span<const FabricHost> hosts) {
   for (const FabricHost& host : hosts) hosts_.erase(host.node);
 }
 
-PhoneNetwork Network::make_phones(int router, bool timestamps) const {
-  fabric_.set("ipv4/tcp_child_ehash_entries", phone_socket_buckets);
+ClientNetwork Network::make_clients(int router, bool timestamps) const {
+  fabric_.set("ipv4/tcp_child_ehash_entries", client_socket_buckets);
   NetNamespace space = NetNamespace::create();
   accept_any_source(space);
   space.set("ipv4/tcp_timestamps", timestamps ? "1" : "0");
-  space.set("ipv4/tcp_no_metrics_save", "1");  // One phone learns nothing from another's losses.
+  space.set("ipv4/tcp_no_metrics_save", "1");  // One client learns nothing from another's losses.
   space.set("ipv4/ip_local_port_range", "1024 65535");
   space.set("ipv6/ip_nonlocal_bind", "1");
   Fd tun = space.make_tun("wan0");
-  const std::uint32_t block = phone_block(router, timestamps);
+  const std::uint32_t block = client_block(router, timestamps);
   space.ip(fmt::format(
       "link set lo up\nlink set wan0 addrgenmode none\nlink set wan0 mtu {mtu} txqueuelen {queue} up\n"
       "address add {first4}/32 dev wan0\naddress add {first6}/128 dev wan0 nodad\n"
       "route add local {block4}/{bits4} dev lo\nroute add local {block6}/{bits6} dev lo\n"
       "route add {vip4} dev wan0\nroute add {vip6} dev wan0\n",
-      fmt::arg("mtu", lab_mtu), fmt::arg("queue", phone_queue_packets), fmt::arg("first4", ipv4_text(block + 1)),
-      fmt::arg("first6", phone_ipv6_text(block + 1)), fmt::arg("block4", ipv4_text(block)),
-      fmt::arg("block6", phone_ipv6_text(block)), fmt::arg("bits4", phone_prefix_bits),
-      fmt::arg("bits6", 96 + phone_prefix_bits), fmt::arg("vip4", vip4_block), fmt::arg("vip6", vip6_block)));
+      fmt::arg("mtu", lab_mtu), fmt::arg("queue", client_queue_packets), fmt::arg("first4", ipv4_text(block + 1)),
+      fmt::arg("first6", client_ipv6_text(block + 1)), fmt::arg("block4", ipv4_text(block)),
+      fmt::arg("block6", client_ipv6_text(block)), fmt::arg("bits4", client_prefix_bits),
+      fmt::arg("bits6", 96 + client_prefix_bits), fmt::arg("vip4", vip4_block), fmt::arg("vip6", vip6_block)));
   space.ip(fmt::format("route add {0}/{1} dev wan0\nroute add {2}{0}/{3} dev wan0\n", ipv4_text(service_block),
                        std::popcount(service_block_mask), service_prefix6, 96 + std::popcount(service_block_mask)));
   {

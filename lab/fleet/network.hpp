@@ -17,8 +17,8 @@ struct FabricHost {
   std::uint32_t address = 0;
 };
 
-// A namespace of phones, and the router's end of its only device.
-struct PhoneNetwork {
+// A namespace of clients, and the router's end of its only device.
+struct ClientNetwork {
   NetNamespace space;
   Fd tun;
 };
@@ -38,7 +38,7 @@ class Network {
   [[nodiscard]] const NetNamespace& space_of(Node host) const { return hosts_.at(host); }
   [[nodiscard]] Shortcuts& shortcuts() { return shortcuts_; }
 
-  [[nodiscard]] PhoneNetwork make_phones(int router, bool timestamps) const;
+  [[nodiscard]] ClientNetwork make_clients(int router, bool timestamps) const;
 
  private:
   [[nodiscard]] std::string plug_commands(const FabricHost& host) const;

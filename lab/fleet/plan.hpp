@@ -29,7 +29,7 @@ struct Plan {
   [[nodiscard]] bool is_local(Node node) const { return machine_of(node) == machine; }
   [[nodiscard]] std::vector<Node> local(std::vector<Node> nodes) const;
 
-  // How long a router lets its work gather, and how long phones and servers do. Between machines a packet waits far
+  // How long a router lets its work gather, and how long clients and servers do. Between machines a packet waits far
   // longer in the tunnel than this.
   [[nodiscard]] Duration routers_gathering(const TrafficPlan& traffic) const {
     return traffic.gathering_time() * (machines > 1 ? 2 : 1);

@@ -15,7 +15,7 @@ std::string address_list(NodeKind kind, int count) {
 
 // One machine stands in for many. When it runs short of CPU, what gives way must be the load, and not the few routers
 // and balancers that it passes through: their queues would overflow, and TCP's retransmissions keep them
-// full. So backends and phones yield to them. The batch policy lets a process finish its turn.
+// full. So backends and clients yield to them. The batch policy lets a process finish its turn.
 Command yielding(Command command) {
   command.arguments.insert(command.arguments.begin(), {"nice", "-n", "8", "chrt", "--batch", "0"});
   return command;

@@ -28,7 +28,7 @@ std::string return_path_rules(const Plan& plan) {
   std::vector<std::string> blocks;
   for (int router = 0; router < plan.routers; ++router) {
     addresses.push_back(ipv4_text(address_of({NodeKind::router, router})));
-    blocks.push_back(fmt::format("{:#x} : {}", phone_block(router, true), addresses.back()));
+    blocks.push_back(fmt::format("{:#x} : {}", client_block(router, true), addresses.back()));
   }
   return fmt::format(R"(
 table ip return_path {{
@@ -53,7 +53,7 @@ table ip return_path {{
   }}
 }}
 )",
-                     fmt::arg("blocks", fmt::join(blocks, ", ")), fmt::arg("mask", ~(2 * phone_block_size - 1)),
+                     fmt::arg("blocks", fmt::join(blocks, ", ")), fmt::arg("mask", ~(2 * client_block_size - 1)),
                      fmt::arg("first", addresses.front()), fmt::arg("last", addresses.back()), fmt::arg("steer", steer),
                      fmt::arg("port", data_port), fmt::arg("reply", static_cast<int>(Leg::reply) << 4),
                      fmt::arg("services", service_block), fmt::arg("services_mask", service_block_mask),
@@ -68,7 +68,7 @@ bool readdress_reply(std::span<std::uint8_t> packet, const Plan& plan) {
   // Any router turns a gate's probe back.
   if (((tail ^ vip4) & vip_block_mask) == 0 || ((tail ^ vip6_tail()) & vip_block_mask) == 0) return true;
   if ((tail & service_block_mask) == service_block) return true;
-  const std::uint32_t router = router_of_phone(tail);
+  const std::uint32_t router = router_of_client(tail);
   if (router >= static_cast<std::uint32_t>(plan.routers)) return false;
   store32(&packet[16], address_of({NodeKind::router, static_cast<int>(router)}));
   seal_ipv4_header(packet.data(), 20);

@@ -6,8 +6,8 @@
 // time, on its standard input. When that ends, it completes its records and exits 0; any other exit spoils the run.
 //
 // | Role     | One for each | Runs in       | Descriptors 3 and 4                                                |
-// | router   | router       | router:I      | the TUNs of its phones with and without timestamps: bare IP        |
-// | phones   | router       | router:I      | the namespaces of those phones. It forks the workers that it needs |
+// | router   | router       | router:I      | the TUNs of its clients with and without timestamps: bare IP        |
+// | clients   | router       | router:I      | the namespaces of those clients. It forks the workers that it needs |
 // | chat     | backend      | backend:I     | none. It is told nothing, and is killed or gets SIGTERM            |
 // | floods   | machine      | the fabric    | the operator's namespace                                           |
 // | observer | machine      | the fabric    | none                                                               |
@@ -15,12 +15,12 @@
 // All but chat servers hear the same lines, and skip those that are not for them. Counts are for the
 // whole lab and already scaled, so each process takes its own share.
 //
-//   open                      open the starting connections; phones answer "open"
+//   open                      open the starting connections; clients answer "open"
 //   begin NANOSECONDS         the scenario's time 0, as a LabTime
 //   rehash
 //   flood KIND FLOWS SECONDS
 //   surge CONNECTIONS SECONDS
-//   finish                    the duration is over: routers stop dropping; phones make the final check and answer
+//   finish                    the duration is over: routers stop dropping; clients make the final check and answer
 //   "done"
 
 #include "lab/fleet/lab_clock.hpp"
@@ -39,7 +39,7 @@ struct RoleSetup {
 
 inline constexpr int with_timestamps_fd = 3;
 inline constexpr int without_timestamps_fd = 4;
-inline constexpr int router_space_fd = 5;  // For phones, whose light ones talk to the router there.
+inline constexpr int router_space_fd = 5;  // For clients, whose light ones talk to the router there.
 inline constexpr int operator_space_fd = 3;
 
 }  // namespace hover::lab

@@ -12,7 +12,7 @@
 
 namespace hover::lab {
 
-// A running router, phones or observer: the supervisor's side of role.hpp. A fault in it is thrown as an Error.
+// A running router, clients or observer: the supervisor's side of role.hpp. A fault in it is thrown as an Error.
 class RoleProcess {
  public:
   RoleProcess(const Programs& programs, std::string_view role, int index, const NetNamespace& space,

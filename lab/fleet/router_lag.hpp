@@ -10,7 +10,7 @@
 
 namespace hover::lab {
 
-// How long a packet may have been in one of a router's queues. Its phones read that through a mapped file.
+// How long a packet may have been in one of a router's queues. Its clients read that through a mapped file.
 class RouterLag {
  public:
   RouterLag(const Folder& folder, int router)

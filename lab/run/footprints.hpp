@@ -6,8 +6,8 @@
 
 namespace hover::lab {
 
-// What a process holds now. Only the product's daemons are searched for BPF maps: phones have too many descriptors.
-[[nodiscard]] Holdings holdings_of(pid_t pid, bool with_maps);
+// What a process holds now. Only the product's daemons are searched for BPF maps: clients have too many descriptors.
+[[nodiscard]] SavedState saved_state_of(pid_t pid, bool with_maps);
 
 // Writes one record for each of the lab's processes on this machine, and one for the whole machine, in which a map or
 // memory shows that has outlived its process.

@@ -94,19 +94,19 @@ void Lab::build_network(const Sandbox& sandbox, const LabOptions& options) {
 void Lab::start_roles() {
   for (const Node router : local(NodeKind::router)) {
     write_ecmp(folder, router.index, {});
-    PhoneNetwork with = network.make_phones(router.index, true);
-    PhoneNetwork without = network.make_phones(router.index, false);
+    ClientNetwork with = network.make_clients(router.index, true);
+    ClientNetwork without = network.make_clients(router.index, false);
     const NetNamespace& space = network.space_of(router);
     wire.emplace_back(programs, "router", router.index, space, std::vector{with.tun.get(), without.tun.get()});
-    phones.emplace_back(programs, "phones", router.index, space,
-                        std::vector{with.space.descriptor(), without.space.descriptor(), space.descriptor()});
-    phone_spaces.emplace(std::pair(router.index, true), std::move(with.space));
-    phone_spaces.emplace(std::pair(router.index, false), std::move(without.space));
+    clients.emplace_back(programs, "phones", router.index, space,
+                         std::vector{with.space.descriptor(), without.space.descriptor(), space.descriptor()});
+    client_spaces.emplace(std::pair(router.index, true), std::move(with.space));
+    client_spaces.emplace(std::pair(router.index, false), std::move(without.space));
   }
   wire.emplace_back(programs, "floods", plan.machine, NetNamespace::current(),
                     std::vector{operator_space().descriptor()});
   if (plan.checked) wire.emplace_back(programs, "observer", plan.machine, NetNamespace::current());
-  for (auto* roles : {&wire, &phones}) {
+  for (auto* roles : {&wire, &clients}) {
     for (RoleProcess& role : *roles) role.expect("ready", start_patience);
   }
 }
@@ -184,7 +184,7 @@ void Lab::begin() {
     std::this_thread::sleep_until(members_added_ + 3s);
   }
   tell("open");
-  for (RoleProcess& role : phones) role.expect("open", open_patience);
+  for (RoleProcess& role : clients) role.expect("open", open_patience);
   save_old_disks();
   zero_ = machines->reach(Stage::open);
   std::this_thread::sleep_until(instant_of(0));
@@ -211,7 +211,7 @@ void Lab::save_old_disks() {
 }
 
 void Lab::tell(std::string_view line) {
-  for (auto* roles : {&wire, &phones}) {
+  for (auto* roles : {&wire, &clients}) {
     for (RoleProcess& role : *roles) role.tell(line);
   }
 }
@@ -222,7 +222,7 @@ void Lab::say(std::string_view text) const {
 }
 
 void Lab::look_for_crashes() {
-  for (auto* roles : {&wire, &phones}) {
+  for (auto* roles : {&wire, &clients}) {
     for (RoleProcess& role : *roles) role.check_alive();
   }
   for (std::string& crash : hosts.collect_crashes()) {

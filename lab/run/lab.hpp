@@ -25,7 +25,7 @@ class Lab {
   void start(const Sandbox& sandbox, const LabOptions& options);
   // Opens the starting connections, and returns at the scenario's time 0.
   void begin();
-  // Says a line of role.hpp to the routers, phones and observer.
+  // Says a line of role.hpp to the routers, clients and observer.
   void tell(std::string_view line);
   // Prints what is happening, with the scenario's time.
   void say(std::string_view text) const;
@@ -50,9 +50,9 @@ class Lab {
   LinkFaults links;
   std::optional<Machines> machines;
   std::optional<Operator> api;
-  std::map<std::pair<int, bool>, NetNamespace> phone_spaces;  // By router, and whether they have timestamps.
-  std::deque<RoleProcess> wire;                               // Routers and the observer.
-  std::deque<RoleProcess> phones;
+  std::map<std::pair<int, bool>, NetNamespace> client_spaces;  // By router, and whether they have timestamps.
+  std::deque<RoleProcess> wire;                                // Routers and the observer.
+  std::deque<RoleProcess> clients;
 
  private:
   void build_network(const Sandbox& sandbox, const LabOptions& options);

@@ -16,9 +16,9 @@ constexpr double router_packets_per_s = 12'500;  // It is preempted by whatever 
 // Between machines a router hands most packets to the tunnel, and runs no balancer's or gate's program for them.
 constexpr double linked_router_packets_per_s = 25'000;
 constexpr double router_connections = 100'000;
-constexpr double light_saving = 0.75;  // A router runs no kernel's TCP for a light phone.
+constexpr double light_saving = 0.75;  // A router runs no kernel's TCP for a light client.
 constexpr double daemon_packets_per_s = 60'000;
-constexpr double core_packets_per_s = 1'500;              // From phone to server and back.
+constexpr double core_packets_per_s = 1'500;              // From client to server and back.
 constexpr double receiving_core_packets_per_s = 100'000;  // From a balancer's device to the server's socket.
 constexpr int most_routers_per_machine = 48;
 constexpr int most_balancer_threads = 4;
@@ -44,7 +44,7 @@ double worst_flood_per_s(const Scenario& scenario) {
 }
 
 // A gate holds four times an even share of the connections. In a SYN flood it must also be four times as large as what
-// it opens while a phone is unheard (docs/limits.md), and a busy one opens twice the mean.
+// it opens while a client is unheard (docs/limits.md), and a busy one opens twice the mean.
 int gate_size_for(const Scenario& scenario, double connections) {
   const auto floods_syns = [](const Event& event) {
     return event.action == Action::flood && event.kind == FloodKind::syn;

@@ -24,7 +24,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr Duration final_check_patience = 5min;  // The phones themselves give up after two.
+constexpr Duration final_check_patience = 5min;  // The clients themselves give up after two.
 constexpr Duration control_patience = 60s;
 
 // One run of a scenario, from the moment when its fleet serves.
@@ -143,7 +143,7 @@ void Run::show_progress() {
 
 void Run::final_check() {
   if (lab_.plan.machine == 0) lab_.say("final check: every open connection must answer");
-  for (RoleProcess& phones : lab_.phones) phones.expect("done", final_check_patience);
+  for (RoleProcess& clients : lab_.clients) clients.expect("done", final_check_patience);
   lab_.machines->reach(Stage::checked);
 }
 
@@ -183,9 +183,9 @@ void Run::list_backends() {
   lab_.machines->reach(Stage::listed);
 }
 
-// The routers go first, so that no server sees the phones hang up.
+// The routers go first, so that no server sees the clients hang up.
 Report Run::judge() {
-  for (auto* roles : {&lab_.wire, &lab_.phones}) {
+  for (auto* roles : {&lab_.wire, &lab_.clients}) {
     for (RoleProcess& role : *roles) role.dismiss();
     for (RoleProcess& role : *roles) role.await_exit();
   }

@@ -64,7 +64,7 @@ json::object Session::describe_node(const std::string& name) {
   Environment environment = service_environment(name);
   std::string space;
   if (name == "phone" || name == "phone-no-timestamps") {
-    space = lab_.phone_spaces.at({0, name == "phone"}).path();
+    space = lab_.client_spaces.at({0, name == "phone"}).path();
   } else if (name == "operator") {
     space = lab_.operator_space().path();
     environment.merge(operator_environment());

@@ -30,7 +30,7 @@ class Random {
   uint64_t state_;
 };
 
-// A phone's round trip in microseconds. The router adds it, and the phone subtracts it from its waits.
+// A client's round trip in microseconds. The router adds it, and the client subtracts it from its waits.
 [[nodiscard]] constexpr int64_t round_trip_us(Between<double> rtt_ms, uint64_t seed, uint64_t flow) {
   return static_cast<int64_t>(1000 * (rtt_ms.low + ((rtt_ms.high - rtt_ms.low) * Random(seed, flow).fraction())));
 }

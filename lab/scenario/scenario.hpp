@@ -126,8 +126,8 @@ struct TrafficPlan {
   std::optional<double> patience_s;
   Between<double> rtt_ms;
 
-  // Waking a process costs as much as a packet does. So under a heavy load, routers, phones and servers let work gather
-  // for this long, which is small beside the round trip.
+  // Waking a process costs as much as a packet does. So under a heavy load, routers, clients and servers let work
+  // gather for this long, which is small beside the round trip.
   [[nodiscard]] std::chrono::microseconds gathering_time() const {
     return std::chrono::microseconds(packets_per_s < 100'000 ? 0 : std::min(static_cast<int>(rtt_ms.low * 100), 2'000));
   }

@@ -54,8 +54,8 @@ Fd listen_on_both_families() {
   return listener;
 }
 
-// The busiest phones dial first. If each process filled up before the next began, the first would have a third of a
-// dense backend's messages. So there are enough processes from the start, and the kernel deals the phones out to their
+// The busiest clients dial first. If each process filled up before the next began, the first would have a third of a
+// dense backend's messages. So there are enough processes from the start, and the kernel deals the clients out to their
 // listeners. This returns once in each.
 Fd fork_listeners(const Scenario& scenario) {
   std::vector<Fd> listeners(1 + (scenario.traffic.connections / scenario.fleet.backends / connection_capacity()));

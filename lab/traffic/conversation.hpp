@@ -28,8 +28,8 @@ class Echo {
 
 [[nodiscard]] std::string signature_of(int backend, uint32_t address);
 
-// The phone's side of one connection: it numbers messages and checks each byte of their answers. A message follows from
-// the key and its number, so none is stored.
+// The client's side of one connection: it numbers messages and checks each byte of their answers. A message follows
+// from the key and its number, so none is stored.
 class Conversation {
  public:
   static constexpr uint32_t max_unanswered = 4;

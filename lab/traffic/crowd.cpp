@@ -45,7 +45,7 @@ Crowd::Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& p
       random_(scramble(scenario.seed) + role.index, plan.worker),
       dialer_(role.index, plan.worker, scenario.fleet.services, plan.only_service),
       epoll_(role.plan.ends_gathering(scenario.traffic)),
-      phones_(plan.phones),
+      clients_(plan.clients),
       calls_(role.folder.records()),
       stalls_(role.folder.records()),
       waits_(role.folder.records()) {
@@ -54,17 +54,17 @@ Crowd::Crowd(const RoleSetup& role, const Scenario& scenario, const CrowdPlan& p
     checked(setns(router_space_fd, CLONE_NEWNET), "enter the router's namespace");
     light_ =
         std::make_unique<LightStack>(role, plan.worker, scenario.fleet.services,
-                                     [this](size_t owner, const LightTcp::News& news) { hear(phones_[owner], news); });
+                                     [this](size_t owner, const LightTcp::News& news) { hear(clients_[owner], news); });
   }
   double popularity = 0;
-  for (Phone& phone : phones_) {
-    phone.handset = {.ipv6 = random_.chance(traffic.ipv6_share),
-                     .timestamps = !random_.chance(traffic.no_timestamps_share),
-                     .keepalive = random_.chance(traffic.bare_keepalive_share)};
+  for (Client& client : clients_) {
+    client.handset = {.ipv6 = random_.chance(traffic.ipv6_share),
+                      .timestamps = !random_.chance(traffic.no_timestamps_share),
+                      .keepalive = random_.chance(traffic.bare_keepalive_share)};
     if (random_.chance(traffic.idle_share)) continue;
     popularity += std::pow(1 + plan.rank + (talkers_.size() * plan.crowds), -traffic.zipf);
     popularity_.push_back(popularity);
-    talkers_.push_back(&phone);
+    talkers_.push_back(&client);
   }
 }
 
@@ -86,11 +86,11 @@ void Crowd::run() {
     sweep();
     if (light_) poll_light();
     const std::span<const epoll_event> events = epoll_.wait(turn - (now() % turn));
-    for (const epoll_event& event : events) prefetch(phones_[event.data.u64]);
-    for (const epoll_event& event : events) handle(phones_[event.data.u64], event.events);
+    for (const epoll_event& event : events) prefetch(clients_[event.data.u64]);
+    for (const epoll_event& event : events) handle(clients_[event.data.u64], event.events);
   }
   if (light_) return;
-  for (Phone& phone : phones_) vanish(std::move(phone.line.socket));
+  for (Client& client : clients_) vanish(std::move(client.line.socket));
 }
 
 void Crowd::poll_light() {
@@ -99,31 +99,31 @@ void Crowd::poll_light() {
   cues_.light_dropped += light_drops_ - before;
 }
 
-void Crowd::hear(Phone& phone, const LightTcp::News& news) {
-  if (phone.state == State::checked) return;
-  if (news.connected) connected(phone);
-  std::optional<Ending> fault = phone.conversation.hear(news.bytes, [&](Micros due) { answered(phone, due); });
+void Crowd::hear(Client& client, const LightTcp::News& news) {
+  if (client.state == State::checked) return;
+  if (news.connected) connected(client);
+  std::optional<Ending> fault = client.conversation.hear(news.bytes, [&](Micros due) { answered(client, due); });
   if (!fault) fault = news.ending;
-  if (!fault && send(phone)) return settle(phone);
-  end(phone, fault.value_or(Ending::reset));
+  if (!fault && send(client)) return settle(client);
+  end(client, fault.value_or(Ending::reset));
 }
 
 // False if the connection has failed.
-bool Crowd::send(Phone& phone) {
-  if (!light_) return send_some(phone.line.socket, phone.unsent);
-  if (!phone.unsent.empty()) light_->send(phone.line.flow, std::exchange(phone.unsent, {}));
+bool Crowd::send(Client& client) {
+  if (!light_) return send_some(client.line.socket, client.unsent);
+  if (!client.unsent.empty()) light_->send(client.line.flow, std::exchange(client.unsent, {}));
   return true;
 }
 
 // The starting connections slow down when the fleet does. A surge does not.
 void Crowd::dial_newcomers() {
   const double most_in_flight = 16 + (plan_.dials_per_s * (0.1 + scenario_.traffic.rtt_ms.high / 1000));
-  while (dialed_ < phones_.size() && phase_ != RunPhase::final_check && dials_.take(now(), plan_.dials_per_s)) {
+  while (dialed_ < clients_.size() && phase_ != RunPhase::final_check && dials_.take(now(), plan_.dials_per_s)) {
     if (!plan_.surge_until && static_cast<double>(dialed_ - have_connected_) > most_in_flight) continue;
-    Phone& phone = phones_[dialed_++];
-    dial(phone);
-    phone.call.surge = plan_.surge_until && phone.call.at <= *plan_.surge_until;
-    if (dialed_talkers_ < talkers_.size() && talkers_[dialed_talkers_] == &phone) {
+    Client& client = clients_[dialed_++];
+    dial(client);
+    client.call.surge = plan_.surge_until && client.call.at <= *plan_.surge_until;
+    if (dialed_talkers_ < talkers_.size() && talkers_[dialed_talkers_] == &client) {
       ++dialed_talkers_;
       ++cues_.talkers;
     }
@@ -137,45 +137,45 @@ void Crowd::talk() {
   for (size_t said = 0; said < most_messages_per_turn;) {
     const auto due = messages_.take(present, rate);
     if (!due) return;
-    Phone* phone = all_busy ? nullptr : pick_talker(*due);
-    all_busy = phone == nullptr;
+    Client* client = all_busy ? nullptr : pick_talker(*due);
+    all_busy = client == nullptr;
     if (all_busy) continue;
-    say(*phone, *due);
+    say(*client, *due);
     ++said;
   }
 }
 
-// A message that falls to a phone which cannot send goes to the next busiest one that can.
-Crowd::Phone* Crowd::pick_talker(Micros due) {
+// A message that falls to a client which cannot send goes to the next busiest one that can.
+Crowd::Client* Crowd::pick_talker(Micros due) {
   const std::span popularity = std::span(popularity_).first(dialed_talkers_);
   const size_t drawn =
       std::ranges::lower_bound(popularity, random_.fraction() * popularity.back()) - popularity.begin();
   for (size_t step = 0; step < dialed_talkers_; ++step) {
-    Phone* phone = talkers_[(drawn + step) % dialed_talkers_];
-    const bool has_room = phone->conversation.unanswered() < Conversation::max_unanswered;
-    if (phone->state == State::open && has_room && due - phone->last_due >= least_message_gap) return phone;
+    Client* client = talkers_[(drawn + step) % dialed_talkers_];
+    const bool has_room = client->conversation.unanswered() < Conversation::max_unanswered;
+    if (client->state == State::open && has_room && due - client->last_due >= least_message_gap) return client;
   }
   return nullptr;
 }
 
-// Lifetimes are exponential, so each phone is as likely as any other to be the next to leave.
+// Lifetimes are exponential, so each client is as likely as any other to be the next to leave.
 void Crowd::hang_up_some() {
   const double lifetime_s = scenario_.traffic.mean_lifetime_s;
   if (lifetime_s == 0) return;
   const Micros present = now();
-  while (hang_ups_.take(present, static_cast<double>(phones_.size()) / std::max(lifetime_s, 0.01))) {
-    Phone& phone = phones_[random_.below(phones_.size())];
-    if (phone.state != State::open) continue;
-    phone.state = State::leaving;
-    settle(phone);
+  while (hang_ups_.take(present, static_cast<double>(clients_.size()) / std::max(lifetime_s, 0.01))) {
+    Client& client = clients_[random_.below(clients_.size())];
+    if (client.state != State::open) continue;
+    client.state = State::leaving;
+    settle(client);
   }
 }
 
 void Crowd::check_some() {
   const Micros present = now();
   if (!check_began_at_) check_began_at_ = present;
-  const double pace = static_cast<double>(phones_.size()) / cues_.check_round_s;
-  while (asked_ < phones_.size() && checks_.take(present, pace)) inspect(phones_[asked_++]);
+  const double pace = static_cast<double>(clients_.size()) / cues_.check_round_s;
+  while (asked_ < clients_.size() && checks_.take(present, pace)) inspect(clients_[asked_++]);
   if (live_ > 0) return;
 
   RecordWriter<WaitBin> bins(role_.folder.records());
@@ -188,126 +188,126 @@ void Crowd::check_some() {
   ++cues_.crowds_checked;
 }
 
-// Looking at each phone a few times a second costs less than a timer for each message.
+// Looking at each client a few times a second costs less than a timer for each message.
 void Crowd::sweep() {
   const Micros present = now();
   while (dialed_ > 0 && sweeps_.take(present, static_cast<double>(dialed_) * sweeps_per_second)) {
     swept_ = (swept_ + 1) % dialed_;
-    const Phone& phone = phones_[swept_];
-    const bool at_rest = phone.state == State::open && phone.conversation.unanswered() == 0 && swept_ >= asked_;
-    if (!at_rest) inspect(phones_[swept_]);
+    const Client& client = clients_[swept_];
+    const bool at_rest = client.state == State::open && client.conversation.unanswered() == 0 && swept_ >= asked_;
+    if (!at_rest) inspect(clients_[swept_]);
   }
 }
 
-// Does whatever the passing of time asks of this phone.
-void Crowd::inspect(Phone& phone) {
-  if (phone.state == State::checked) return;
+// Does whatever the passing of time asks of this client.
+void Crowd::inspect(Client& client) {
+  if (client.state == State::checked) return;
   const Micros present = now();
-  const uint32_t unanswered = phone.conversation.unanswered();
-  const Micros waited = unanswered > 0 ? present - phone.conversation.oldest_due() : 0;
+  const uint32_t unanswered = client.conversation.unanswered();
+  const Micros waited = unanswered > 0 ? present - client.conversation.oldest_due() : 0;
   const std::optional<double> patience_s = scenario_.traffic.patience_s;
-  const Micros patience = patience_s && !check_began_at_ ? micros(*patience_s) : phone_patience;
-  if (phone.state == State::off) {
-    if (phase_ != RunPhase::final_check) dial(phone);
-  } else if (phone.state == State::connecting) {
-    if (present - phone.call.at > phone_patience) end(phone, Ending::never_connected);
-  } else if (phone.state == State::open && static_cast<size_t>(&phone - phones_.data()) < asked_) {
-    phone.state = State::checking;
-    if (unanswered < Conversation::max_unanswered) say(phone, present);
-  } else if (waited > std::min(patience, phone_patience)) {
-    if (waited > phone_patience) note_if_stalled(phone, phone.conversation.oldest_due());
+  const Micros patience = patience_s && !check_began_at_ ? micros(*patience_s) : client_patience;
+  if (client.state == State::off) {
+    if (phase_ != RunPhase::final_check) dial(client);
+  } else if (client.state == State::connecting) {
+    if (present - client.call.at > client_patience) end(client, Ending::never_connected);
+  } else if (client.state == State::open && static_cast<size_t>(&client - clients_.data()) < asked_) {
+    client.state = State::checking;
+    if (unanswered < Conversation::max_unanswered) say(client, present);
+  } else if (waited > std::min(patience, client_patience)) {
+    if (waited > client_patience) note_if_stalled(client, client.conversation.oldest_due());
     const Micros began_at = cues_.began_at;
     if (waited > patience &&
-        outlook_.may_have_lost(phone.conversation.backend(), phone.call.at - began_at, present - began_at)) {
-      end(phone, Ending::gave_up);
+        outlook_.may_have_lost(client.conversation.backend(), client.call.at - began_at, present - began_at)) {
+      end(client, Ending::gave_up);
     } else if (check_began_at_ && present - *check_began_at_ > final_check_limit) {
-      end(phone, Ending::failed_final_check);
+      end(client, Ending::failed_final_check);
     }
   }
 }
 
-void Crowd::dial(Phone& phone, FlowId reuse) {
-  phone.call = {.at = now()};
+void Crowd::dial(Client& client, FlowId reuse) {
+  client.call = {.at = now()};
   if (light_) {
-    phone.line.flow = dialer_.free_flow(phone.handset, reuse, [&](FlowId flow) { return light_->is_taken(flow); });
-    light_->dial(phone.line.flow, phone.handset, &phone - phones_.data());
+    client.line.flow = dialer_.free_flow(client.handset, reuse, [&](FlowId flow) { return light_->is_taken(flow); });
+    light_->dial(client.line.flow, client.handset, &client - clients_.data());
   } else {
-    phone.line = dialer_.dial(phone.handset, reuse);
-    epoll_.add(phone.line.socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, &phone - phones_.data());
+    client.line = dialer_.dial(client.handset, reuse);
+    epoll_.add(client.line.socket, EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET, &client - clients_.data());
   }
-  phone.call.flow = phone.line.flow;
-  phone.conversation = Conversation(random_.next(), scenario_.traffic.payload_bytes);
-  phone.unsent.clear();
-  phone.state = State::connecting;
+  client.call.flow = client.line.flow;
+  client.conversation = Conversation(random_.next(), scenario_.traffic.payload_bytes);
+  client.unsent.clear();
+  client.state = State::connecting;
   ++live_;
 }
 
-void Crowd::handle(Phone& phone, uint32_t events) {
-  if (phone.state == State::off || phone.state == State::checked) return;
-  if (phone.state == State::connecting) {
+void Crowd::handle(Client& client, uint32_t events) {
+  if (client.state == State::off || client.state == State::checked) return;
+  if (client.state == State::connecting) {
     int error = 0;
     socklen_t size = sizeof error;
-    if ((events & EPOLLERR) != 0) getsockopt(phone.line.socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+    if ((events & EPOLLERR) != 0) getsockopt(client.line.socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
     // A connection that was reset before this process got to look at it had still opened.
     const bool was_reset = error == ECONNRESET || error == EPIPE;
-    if (error == 0 || was_reset) connected(phone);
+    if (error == 0 || was_reset) connected(client);
     if (error != 0) {
-      end(phone, was_reset ? Ending::reset : Ending::never_connected);
+      end(client, was_reset ? Ending::reset : Ending::never_connected);
       return;
     }
   }
-  std::optional<Ending> fault = receive(phone, events);
-  if (!fault && !send(phone)) fault = Ending::reset;
+  std::optional<Ending> fault = receive(client, events);
+  if (!fault && !send(client)) fault = Ending::reset;
   if (fault) {
-    end(phone, *fault);
+    end(client, *fault);
   } else {
-    settle(phone);
+    settle(client);
   }
 }
 
-void Crowd::connected(Phone& phone) {
-  phone.state = State::open;
-  phone.call.connect_took = now() - phone.call.at;
-  phone.last_due = phone.call.connected_at() - least_message_gap;
-  if (!std::exchange(phone.has_connected, true) && ++have_connected_ == phones_.size()) ++cues_.crowds_open;
-  if (!phone.was_cut_off || !scenario_.traffic.patience_s) return note_comeback(phone);
-  // Like an app that fetches what it missed, even a silent phone speaks once. The caller sends it.
-  compose(phone, now());
+void Crowd::connected(Client& client) {
+  client.state = State::open;
+  client.call.connect_took = now() - client.call.at;
+  client.last_due = client.call.connected_at() - least_message_gap;
+  if (!std::exchange(client.has_connected, true) && ++have_connected_ == clients_.size()) ++cues_.crowds_open;
+  if (!client.was_cut_off || !scenario_.traffic.patience_s) return note_comeback(client);
+  // Like an app that fetches what it missed, even a silent client speaks once. The caller sends it.
+  compose(client, now());
 }
 
-void Crowd::note_comeback(Phone& phone) {
-  for (const FlowId flow : std::exchange(phone.ended, {})) comebacks_.write({now(), flow});
-  phone.was_cut_off = false;
+void Crowd::note_comeback(Client& client) {
+  for (const FlowId flow : std::exchange(client.ended, {})) comebacks_.write({now(), flow});
+  client.was_cut_off = false;
 }
 
 // Events are edge-triggered. A short read has emptied the socket, unless its end is waiting behind the data.
-std::optional<Ending> Crowd::receive(Phone& phone, uint32_t events) {
+std::optional<Ending> Crowd::receive(Client& client, uint32_t events) {
   const bool is_ending = (events & (EPOLLRDHUP | EPOLLHUP | EPOLLERR)) != 0;
   for (bool more = is_ending || (events & EPOLLIN) != 0; more;) {
-    const ssize_t size = recv(phone.line.socket.get(), buffer_.data(), buffer_.size(), 0);
+    const ssize_t size = recv(client.line.socket.get(), buffer_.data(), buffer_.size(), 0);
     if (size == 0) return Ending::closed_by_server;
     if (size < 0 && errno == EAGAIN) break;
     if (size < 0) return errno == ETIMEDOUT ? Ending::gave_up : Ending::reset;
     const std::string_view bytes(buffer_.data(), size);
-    if (const auto fault = phone.conversation.hear(bytes, [&](Micros due) { answered(phone, due); })) return fault;
+    if (const auto fault = client.conversation.hear(bytes, [&](Micros due) { answered(client, due); })) return fault;
     more = is_ending || bytes.size() == buffer_.size();
   }
   return std::nullopt;
 }
 
-void Crowd::answered(Phone& phone, Micros due) {
+void Crowd::answered(Client& client, Micros due) {
   const Micros present = now();
-  const Micros added = present - due - round_trip_us(scenario_.traffic.rtt_ms, scenario_.seed, phone.line.flow);
-  if (present - due > phone_patience) note_if_stalled(phone, due);
-  histograms_[scenario_.fleet.services.of_flow(phone.line.flow)].add(added);
-  note_comeback(phone);
-  if (phone.state == State::checking) {
+  const Micros added = present - due - round_trip_us(scenario_.traffic.rtt_ms, scenario_.seed, client.line.flow);
+  if (present - due > client_patience) note_if_stalled(client, due);
+  histograms_[scenario_.fleet.services.of_flow(client.line.flow)].add(added);
+  note_comeback(client);
+  if (client.state == State::checking) {
     ++cues_.check_answers;
     if (added > CheckPace::late) ++cues_.late_check_answers;
   }
   const Micros began_at = cues_.began_at;
-  if (outlook_.near_balancer_failure(due - began_at, present - began_at)) waits_.write({due, phone.line.flow, added});
-  if (began_at != 0) tally(due - began_at, added, due <= phone.busy_since);
+  if (outlook_.near_balancer_failure(due - began_at, present - began_at)) waits_.write({due, client.line.flow, added});
+  if (began_at != 0) tally(due - began_at, added, due <= client.busy_since);
 }
 
 void Crowd::tally(Micros scenario_time, Micros added, bool fresh) {
@@ -323,63 +323,63 @@ void Crowd::tally(Micros scenario_time, Micros added, bool fresh) {
 }
 
 // One record covers a busy spell: whatever excuses its first long wait excuses the later ones too.
-void Crowd::note_if_stalled(Phone& phone, Micros due) {
-  if (std::exchange(phone.stall_noted, true)) return;
-  stalls_.write({phone.busy_since, phone.line.flow, due + phone_patience});
+void Crowd::note_if_stalled(Client& client, Micros due) {
+  if (std::exchange(client.stall_noted, true)) return;
+  stalls_.write({client.busy_since, client.line.flow, due + client_patience});
 }
 
-void Crowd::compose(Phone& phone, Micros due) {
-  if (phone.conversation.unanswered() == 0) {
-    phone.busy_since = now();
-    phone.stall_noted = false;
+void Crowd::compose(Client& client, Micros due) {
+  if (client.conversation.unanswered() == 0) {
+    client.busy_since = now();
+    client.stall_noted = false;
   }
-  const size_t waiting = phone.unsent.size();
-  phone.conversation.say(due, phone.unsent);
-  phone.call.bytes_sent += phone.unsent.size() - waiting;
-  phone.last_due = due;
+  const size_t waiting = client.unsent.size();
+  client.conversation.say(due, client.unsent);
+  client.call.bytes_sent += client.unsent.size() - waiting;
+  client.last_due = due;
 }
 
-void Crowd::say(Phone& phone, Micros due) {
-  compose(phone, due);
-  if (!send(phone)) end(phone, Ending::reset);
+void Crowd::say(Client& client, Micros due) {
+  compose(client, due);
+  if (!send(client)) end(client, Ending::reset);
 }
 
 // Completes a hang-up or a final check that was waiting for answers.
-void Crowd::settle(Phone& phone) {
-  if (phone.conversation.unanswered() > 0) return;
-  if (phone.state == State::checking) {
-    end(phone, Ending::passed_final_check);
-  } else if (phone.state == State::leaving) {
-    end(phone, random_.chance(scenario_.traffic.vanish_share) ? Ending::vanished : Ending::hung_up);
+void Crowd::settle(Client& client) {
+  if (client.conversation.unanswered() > 0) return;
+  if (client.state == State::checking) {
+    end(client, Ending::passed_final_check);
+  } else if (client.state == State::leaving) {
+    end(client, random_.chance(scenario_.traffic.vanish_share) ? Ending::vanished : Ending::hung_up);
   }
 }
 
-void Crowd::end(Phone& phone, Ending ending) {
-  phone.call.lasted = now() - phone.call.at;
-  phone.call.backend = phone.conversation.backend();
-  phone.call.ending = ending;
-  calls_.write(phone.call);
+void Crowd::end(Client& client, Ending ending) {
+  client.call.lasted = now() - client.call.at;
+  client.call.backend = client.conversation.backend();
+  client.call.ending = ending;
+  calls_.write(client.call);
   --live_;
   if (ending == Ending::passed_final_check) {
-    phone.state = State::checked;
+    client.state = State::checked;
     return;
   }
   if (ending != Ending::never_connected) {
-    phone.ended.push_back(phone.call.flow);
-    phone.was_cut_off = ending != Ending::hung_up && ending != Ending::vanished;
+    client.ended.push_back(client.call.flow);
+    client.was_cut_off = ending != Ending::hung_up && ending != Ending::vanished;
   }
   if (light_) {
-    light_->close(phone.line.flow, ending);
+    light_->close(client.line.flow, ending);
   } else if (ending == Ending::vanished) {
-    vanish(std::move(phone.line.socket));
+    vanish(std::move(client.line.socket));
   } else if (ending == Ending::hung_up) {
-    set_abortive_close(phone.line.socket, false);
+    set_abortive_close(client.line.socket, false);
   }
-  phone.line.socket = Fd();
-  phone.state = State::off;
-  // A phone that was refused tries again at the next sweep, so that it cannot spin.
+  client.line.socket = Fd();
+  client.state = State::off;
+  // A client that was refused tries again at the next sweep, so that it cannot spin.
   if (phase_ != RunPhase::final_check && ending != Ending::never_connected) {
-    dial(phone, ending == Ending::vanished ? phone.call.flow : 0);
+    dial(client, ending == Ending::vanished ? client.call.flow : 0);
   }
 }
 

@@ -21,13 +21,13 @@ namespace hover::lab {
 
 enum class RunPhase : uint8_t { opening, running, final_check, over };
 
-// The memory that one router's phone processes share with the process that leads them.
+// The memory that one router's client processes share with the process that leads them.
 struct Cues {
   std::atomic<RunPhase> phase = RunPhase::opening;
   std::atomic<Micros> began_at = 0;
   std::atomic<double> messages_per_talker_s = 0;
   std::atomic<double> check_round_s = 1;   // The final check's messages are spread over this time.
-  std::atomic<int64_t> talkers = 0;        // Phones that are not idle.
+  std::atomic<int64_t> talkers = 0;        // Clients that are not idle.
   std::atomic<Micros> longest_turn = 0;    // Of any crowd, since it was last read.
   std::atomic<int64_t> check_answers = 0;  // Likewise.
   std::atomic<int64_t> late_check_answers = 0;
@@ -37,13 +37,13 @@ struct Cues {
   std::atomic<int> crowds_checked = 0;
 };
 
-// One process's part of the phones.
+// One process's part of the clients.
 struct CrowdPlan {
   int worker = 0;  // Unique behind its router.
   int crowds = 1;  // How many share the ranks of the Zipf distribution, in the whole lab.
   int rank = 0;    // Which of those this is.
-  size_t phones = 0;
-  double dials_per_s = 0;  // For each phone's first connection.
+  size_t clients = 0;
+  double dials_per_s = 0;  // For each client's first connection.
   std::optional<Micros> surge_until;
   std::optional<int> only_service;
   bool light = false;
@@ -60,7 +60,7 @@ class Metronome {
   double credit_ = 0;
 };
 
-// The phones of one process, on the kernel's TCP or all on a LightStack. It follows the cues until the phase is over,
+// The clients of one process, on the kernel's TCP or all on a LightStack. It follows the cues until the phase is over,
 // and writes down how each connection went.
 class Crowd {
  public:
@@ -79,7 +79,7 @@ class Crowd {
   };
 
   // A place in the crowd, and its present connection.
-  struct Phone {
+  struct Client {
     Line line;
     Handset handset;
     State state = State::off;
@@ -100,24 +100,24 @@ class Crowd {
   void hang_up_some();
   void check_some();
   void sweep();
-  void inspect(Phone& phone);
+  void inspect(Client& client);
 
-  void dial(Phone& phone, FlowId reuse = 0);
-  void handle(Phone& phone, uint32_t events);
+  void dial(Client& client, FlowId reuse = 0);
+  void handle(Client& client, uint32_t events);
   void poll_light();
-  void hear(Phone& phone, const LightTcp::News& news);
-  [[nodiscard]] bool send(Phone& phone);
-  void connected(Phone& phone);
-  [[nodiscard]] std::optional<Ending> receive(Phone& phone, uint32_t events);
-  void answered(Phone& phone, Micros due);
-  void note_comeback(Phone& phone);
+  void hear(Client& client, const LightTcp::News& news);
+  [[nodiscard]] bool send(Client& client);
+  void connected(Client& client);
+  [[nodiscard]] std::optional<Ending> receive(Client& client, uint32_t events);
+  void answered(Client& client, Micros due);
+  void note_comeback(Client& client);
   void tally(Micros scenario_time, Micros added, bool fresh);
-  void note_if_stalled(Phone& phone, Micros due);
-  [[nodiscard]] Phone* pick_talker(Micros due);
-  void compose(Phone& phone, Micros due);
-  void say(Phone& phone, Micros due);
-  void settle(Phone& phone);
-  void end(Phone& phone, Ending ending);
+  void note_if_stalled(Client& client, Micros due);
+  [[nodiscard]] Client* pick_talker(Micros due);
+  void compose(Client& client, Micros due);
+  void say(Client& client, Micros due);
+  void settle(Client& client);
+  void end(Client& client, Ending ending);
 
   const RoleSetup& role_;
   const Scenario& scenario_;
@@ -132,14 +132,14 @@ class Crowd {
   RouterLag router_lag_{role_.folder, role_.index};
   RunPhase phase_ = RunPhase::opening;
 
-  std::vector<Phone> phones_;
-  std::vector<Phone*> talkers_;     // The busiest first.
+  std::vector<Client> clients_;
+  std::vector<Client*> talkers_;    // The busiest first.
   std::vector<double> popularity_;  // The running sum of the talkers' Zipf weights.
-  size_t dialed_ = 0;               // Phones before this position have begun to connect.
+  size_t dialed_ = 0;               // Clients before this position have begun to connect.
   size_t dialed_talkers_ = 0;
   size_t have_connected_ = 0;
   size_t swept_ = 0;
-  size_t asked_ = 0;  // Phones before this position have been reached by the final check.
+  size_t asked_ = 0;  // Clients before this position have been reached by the final check.
   size_t live_ = 0;   // Connections whose end is not written down yet.
   std::optional<Micros> check_began_at_;
   bool check_done_ = false;

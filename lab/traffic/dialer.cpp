@@ -18,7 +18,7 @@ namespace {
 constexpr uint32_t first_port = 1024;
 constexpr uint32_t port_count = 65536 - first_port;
 constexpr int keepalive_seconds = 10;
-// The most that Linux allows, so that a phone outlasts a long pause of its backend.
+// The most that Linux allows, so that a client outlasts a long pause of its backend.
 constexpr int keepalive_probes = 127;
 constexpr int bind_attempts = 10'000;
 
@@ -38,7 +38,7 @@ int with_address(Call call, const Fd& socket, bool ipv6, const in6_addr& address
 }
 
 bool bind_to(const Fd& socket, FlowId flow) {
-  static const in6_addr prefix = parse_ipv6(phone_prefix6);
+  static const in6_addr prefix = parse_ipv6(client_prefix6);
   in6_addr address = prefix;
   address.s6_addr32[3] = htonl(address_tail_of(flow));
   if (with_address(bind, socket, is_ipv6(flow), address, port_of(flow)) == 0) return true;
@@ -53,7 +53,7 @@ void connect_to_service(const Fd& socket, bool ipv6, int service) {
 
 }  // namespace
 
-void enter_phone_namespace(bool timestamps) {
+void enter_client_namespace(bool timestamps) {
   checked(setns(timestamps ? with_timestamps_fd : without_timestamps_fd, CLONE_NEWNET), "enter the phones' namespace");
 }
 
@@ -65,7 +65,7 @@ void vanish(Fd socket) {
 
 Dialer::Dialer(int router, int worker, const ServicePlan& services, std::optional<int> only_service)
     : router_(router), worker_(worker), services_(services), only_service_(only_service) {
-  enter_phone_namespace(true);
+  enter_client_namespace(true);
 }
 
 FlowId Dialer::free_flow(Handset handset, FlowId reuse, const std::function<bool(FlowId)>& is_taken) {
@@ -88,7 +88,7 @@ Line Dialer::dial(Handset handset, FlowId reuse) {
 
 Fd Dialer::open_socket(Handset handset) {
   if (std::exchange(in_timestamps_namespace_, handset.timestamps) != handset.timestamps) {
-    enter_phone_namespace(handset.timestamps);
+    enter_client_namespace(handset.timestamps);
   }
   Fd socket(checked(::socket(handset.ipv6 ? AF_INET6 : AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), "open a socket"));
   set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
@@ -106,10 +106,10 @@ Fd Dialer::open_socket(Handset handset) {
 // Workers start at different ports, because the kernel searches all the sockets of a port at each bind. The first
 // addresses of a block are left for `hover-lab exec`.
 FlowId Dialer::next_flow(Handset handset) {
-  constexpr uint32_t max_workers = (phone_block_size / addresses_per_worker) - 2;
+  constexpr uint32_t max_workers = (client_block_size / addresses_per_worker) - 2;
   const uint32_t serial = serial_++;
   const uint32_t first_address =
-      phone_block(router_, handset.timestamps) + ((1 + worker_ % max_workers) * addresses_per_worker);
+      client_block(router_, handset.timestamps) + ((1 + worker_ % max_workers) * addresses_per_worker);
   const uint64_t port = (Random(router_, worker_).below(port_count) + (serial / addresses_per_worker)) % port_count;
   return flow_id(handset.ipv6, first_address + (serial % addresses_per_worker),
                  static_cast<uint16_t>(first_port + port));

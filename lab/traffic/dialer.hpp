@@ -10,7 +10,7 @@
 
 namespace hover::lab {
 
-// What sort of device a phone is.
+// What sort of device a client is.
 struct Handset {
   bool ipv6 = false;
   bool timestamps = true;
@@ -23,8 +23,8 @@ struct Line {
   FlowId flow = 0;
 };
 
-// Moves this thread into one of the two phone namespaces of its role.
-void enter_phone_namespace(bool timestamps);
+// Moves this thread into one of the two client namespaces of its role.
+void enter_client_namespace(bool timestamps);
 
 // Closes a socket without a FIN or a RST.
 void vanish(Fd socket);
@@ -36,7 +36,7 @@ class Dialer {
 
   // Uses the address and port of `reuse`, unless that is 0 or still taken.
   [[nodiscard]] Line dial(Handset handset, FlowId reuse);
-  // The same choice, for a phone with no socket.
+  // The same choice, for a client with no socket.
   [[nodiscard]] FlowId free_flow(Handset handset, FlowId reuse, const std::function<bool(FlowId)>& is_taken);
 
  private:

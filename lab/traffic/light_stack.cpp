@@ -100,7 +100,7 @@ void LightStack::follow_up(FlowId flow, Connection& connection, const LightTcp::
 
 void LightStack::emit(FlowId flow) {
   for (Segment& segment : output_) {
-    segment.source = phone_address(flow);
+    segment.source = client_address(flow);
     segment.source_port = port_of(flow);
     segment.destination = service_address(is_ipv6(flow), services_.of_flow(flow));
     segment.destination_port = vip_port;

@@ -12,7 +12,7 @@
 
 namespace hover::lab {
 
-// What the kernel does for a crowd of real phones, for a crowd of light ones: it keeps their connections and timers,
+// What the kernel does for a crowd of real clients, for a crowd of light ones: it keeps their connections and timers,
 // checks checksums, and resets what belongs to no connection. Make it in the router's namespace.
 class LightStack {
  public:

@@ -28,7 +28,7 @@ void Outlook::foresee(const Event& event, size_t position, Micros deadline) {
   if (node.kind == NodeKind::balancer) {
     if (event.action != Action::start && event.action != Action::lag) balancer_failures_.push_back(at);
   } else if (shuts_down(event.action)) {
-    if (node.kind == NodeKind::backend) ruins_.push_back({node.index, at + phone_patience, at});
+    if (node.kind == NodeKind::backend) ruins_.push_back({node.index, at + client_patience, at});
   } else if (event.action == Action::drain || event.action == Action::remove || event.action == Action::deploy) {
     // Until the control plane is there to take the drain, the backend goes on accepting.
     ruins_.push_back({node.index, std::numeric_limits<Micros>::max(),

@@ -7,14 +7,14 @@
 
 namespace hover::lab {
 
-// What phones can foresee from the scenario alone, so that no machine has to tell another what has happened. It errs
+// What clients can foresee from the scenario alone, so that no machine has to tell another what has happened. It errs
 // towards "maybe", and the checker judges from the facts. Times count from the scenario's time 0.
 class Outlook {
  public:
   explicit Outlook(const Scenario& scenario);
 
-  // Whether a crash or a drain's deadline may have ended, by `now`, a connection opened at `opened`. A phone that has
-  // had no answer yet does not know its backend, and passes 0. Other phones never stop waiting.
+  // Whether a crash or a drain's deadline may have ended, by `now`, a connection opened at `opened`. A client that has
+  // had no answer yet does not know its backend, and passes 0. Other clients never stop waiting.
   [[nodiscard]] bool may_have_lost(uint32_t backend_address, Micros opened, Micros now) const;
 
   // Whether a message may have felt a balancer's failure, so that its wait is worth a record of its own.

@@ -55,7 +55,7 @@ int64_t sum_over(std::span<const Fd> files, int64_t (*count_in)(std::string_view
 
 PacketMeter::PacketMeter() {
   for (const bool timestamps : {false, true}) {
-    enter_phone_namespace(timestamps);
+    enter_client_namespace(timestamps);
     counters_.at(timestamps) = Fd(checked(open("/proc/thread-self/net/snmp", O_RDONLY), "open the TCP counters"));
     devices_.at(timestamps) = Fd(checked(open("/proc/thread-self/net/dev", O_RDONLY), "open the devices' counters"));
   }

@@ -10,7 +10,7 @@
 
 namespace hover::lab {
 
-// Counts the packets that the phones' two namespaces have sent, as their kernel does.
+// Counts the packets that the clients' two namespaces have sent, as their kernel does.
 class PacketMeter {
  public:
   PacketMeter();
@@ -52,11 +52,11 @@ class CheckPace {
 
   // Call it about ten times a second, with the answers since the last call.
   void adjust(int64_t answers, int64_t late_answers);
-  // The time in which all phones would be asked.
+  // The time in which all clients would be asked.
   [[nodiscard]] double round_s() const { return std::min(round_s_, longest_round_s); }
 
  private:
-  static constexpr double longest_round_s = 100;  // The phones give up after 120.
+  static constexpr double longest_round_s = 100;  // The clients give up after 120.
 
   double shortest_round_s_;
   double round_s_;

@@ -1,6 +1,6 @@
 #pragma once
 
-// The socket calls that phones and chat servers share.
+// The socket calls that clients and chat servers share.
 
 #include <sys/epoll.h>
 #include <sys/socket.h>

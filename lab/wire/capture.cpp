@@ -58,7 +58,7 @@ Capture::Capture(const std::string& expression, unsigned ignored_device)
   checked(bind(socket_.get(), reinterpret_cast<const sockaddr*>(&all_devices), sizeof all_devices), "start a capture");
 }
 
-bool Capture::read(Duration timeout, const std::function<void(const Sighting&)>& visit) {
+bool Capture::read(Duration timeout, const std::function<void(const SocketEntry&)>& visit) {
   uint8_t* block = ring_.bytes().data() + next_block_ * block_size;
   tpacket_hdr_v1& header = reinterpret_cast<tpacket_block_desc*>(block)->hdr.bh1;
   const std::atomic_ref status(header.block_status);

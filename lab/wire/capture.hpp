@@ -13,7 +13,7 @@ namespace hover::lab {
 // Copies of those IPv4 packets that enter this namespace, on any device but one, and match a pcap-filter expression.
 class Capture {
  public:
-  struct Sighting {
+  struct SocketEntry {
     Instant at;
     ByteView bytes;  // From the IP header.
   };
@@ -21,7 +21,7 @@ class Capture {
   Capture(const std::string& expression, unsigned ignored_device);
 
   // Waits up to `timeout` for some packets. Returns whether there were any.
-  bool read(Duration timeout, const std::function<void(const Sighting&)>& visit);
+  bool read(Duration timeout, const std::function<void(const SocketEntry&)>& visit);
 
   // How many matching packets found the ring full since the last call.
   [[nodiscard]] uint64_t take_missed() const;

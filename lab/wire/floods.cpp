@@ -21,7 +21,7 @@
 namespace hover::lab {
 namespace {
 
-// A lab that is short of CPU must send less flood, and say so, before it starves its own phones and servers.
+// A lab that is short of CPU must send less flood, and say so, before it starves its own clients and servers.
 constexpr int niceness = 10;
 constexpr uint32_t fakes_per_turn = 512;
 

@@ -25,8 +25,8 @@ bool is_probe_below(uint32_t acknowledged, const Packet& packet) {
 FlowWatch::FlowWatch(const std::filesystem::path& records, size_t expected_flows)
     : connections_(expected_flows), syns_(records), syn_acks_(records), resets_(records), moves_(records) {}
 
-void FlowWatch::from_phone(uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t balancer, Micros sent_at,
-                           Micros now) {
+void FlowWatch::from_client(uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t balancer, Micros sent_at,
+                            Micros now) {
   Connection& connection = connections_[flow];
   if (packet.opens()) {
     if (connection.first_seq != packet.seq) connection = {packet.seq, packet.seq + 1, packet.seq + 1};
@@ -55,7 +55,7 @@ bool FlowWatch::is_keepalive(const Packet& packet, FlowId flow) const {
          is_probe_below(found->second.acknowledged, packet);
 }
 
-void FlowWatch::to_phone(const uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t backend, Micros now) {
+void FlowWatch::to_client(const uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t backend, Micros now) {
   if (packet.has(tcp::syn)) syn_acks_.write({now, flow, packet.ack, backend, marked_try(bytes, packet)});
   if (packet.has(tcp::rst)) resets_.write({now, flow, packet.seq, backend});
   const auto found = connections_.find(flow);

@@ -18,24 +18,24 @@ class FlowWatch {
   // Starts to fetch what is known of a flow from memory, so that a batch of packets waits for that only once.
   void expect(FlowId flow) const { connections_.prefetch(flow); }
 
-  // A phone's TCP segment on its way to `balancer`, which is 0 if ECMP is empty. It left the phone at `sent_at`.
-  void from_phone(uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t balancer, Micros sent_at, Micros now);
+  // A client's TCP segment on its way to `balancer`, which is 0 if ECMP is empty. It left the client at `sent_at`.
+  void from_client(uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t balancer, Micros sent_at, Micros now);
 
-  // Whether a phone's segment is a keepalive, and the phone has sent nothing later.
+  // Whether a client's segment is a keepalive, and the client has sent nothing later.
   [[nodiscard]] bool is_keepalive(const Packet& packet, FlowId flow) const;
 
-  // A TCP segment from `backend` that will reach the phone.
-  void to_phone(const uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t backend, Micros now);
+  // A TCP segment from `backend` that will reach the client.
+  void to_client(const uint8_t* bytes, const Packet& packet, FlowId flow, uint32_t backend, Micros now);
 
  private:
   // The latest connection on a 5-tuple.
   struct Connection {
-    uint32_t first_seq = 0;     // The phone's SYN.
-    uint32_t next_seq = 0;      // Past all that the phone has sent.
+    uint32_t first_seq = 0;     // The client's SYN.
+    uint32_t next_seq = 0;      // Past all that the client has sent.
     uint32_t acknowledged = 0;  // Past all of that which the backend has acknowledged.
     uint32_t syns = 0;          // That went on to a balancer.
     uint32_t balancer = 0;
-    uint32_t backend = 0;  // The sender of the first SYN-ACK, which is the one that the phone believes.
+    uint32_t backend = 0;  // The sender of the first SYN-ACK, which is the one that the client believes.
   };
 
   absl::flat_hash_map<FlowId, Connection> connections_;

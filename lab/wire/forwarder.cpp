@@ -22,16 +22,16 @@ namespace {
 constexpr Duration shortest_round = 250us;
 // A router that is behind takes replies first. Losing one wastes all the work that led to it, and both ends retransmit.
 constexpr int reply_batches_per_round = 16;
-// But its rounds are then long, and with a single batch in each the phones' queue would grow to many seconds.
-constexpr int phone_batches_per_round = 12;
+// But its rounds are then long, and with a single batch in each the clients' queue would grow to many seconds.
+constexpr int client_batches_per_round = 12;
 constexpr Duration greetings_every = 1ms;
 constexpr Duration probes_every = 20ms;
 constexpr Duration fakes_every = 2ms;
 constexpr Duration linked_fakes_every = 10ms;  // Fewer orders, since each is a packet in the tunnel.
 constexpr int bundle_buffer_bytes = 32 << 20;  // After a machine has stalled, a second's replies come at once.
 constexpr Duration tally_every = 100ms;
-// Real phones have clocks of their own. Ours share the kernel's, which rounds a timer of 10 s to a step of this length,
-// so that thousands of keepalives leave at one instant. Each is held for a random part of the step.
+// Real clients have clocks of their own. Ours share the kernel's, which rounds a timer of 10 s to a step of this
+// length, so that thousands of keepalives leave at one instant. Each is held for a random part of the step.
 constexpr Duration keepalive_step = 256ms;
 // Probes repeat, because an overloaded balancer sheds a SYN that it has not seen before.
 constexpr uint32_t probe_flows = 32;
@@ -80,7 +80,7 @@ Forwarder::Forwarder(const RoleSetup& role, const Scenario& scenario)
   // For the replies that the return path steers here from another router's address.
   set_option(data_socket_.fd(), IPPROTO_IP, IP_TRANSPARENT, 1, "make a socket transparent");
   if (role.plan.machines > 1) set_option(bundle_socket_.fd(), SOL_SOCKET, SO_RCVBUFFORCE, bundle_buffer_bytes);
-  // As a network does for its own control packets, the fabric's queues let hellos pass the phones' packets and floods.
+  // As a network does for its own control packets, the fabric's queues let hellos pass the clients' packets and floods.
   set_option(hello_socket_.fd(), IPPROTO_IP, IP_TOS, IPTOS_PREC_INTERNETCONTROL | IPTOS_LOWDELAY);
   for (const int tun : {with_timestamps_fd, without_timestamps_fd}) {
     checked(fcntl(tun, F_SETFL, O_NONBLOCK), "use the phones' TUN device");
@@ -110,9 +110,9 @@ void Forwarder::run(const std::stop_token& stop) {
     bool more = repeat(reply_batches_per_round, [&] { return read_gates(); });
     more |= role_.plan.machines > 1 && read_bundles();
     for (const int tun : {with_timestamps_fd, without_timestamps_fd}) {
-      more |= repeat(phone_batches_per_round, [&] { return read_phones(tun); });
+      more |= repeat(client_batches_per_round, [&] { return read_clients(tun); });
     }
-    more |= serve_light_phones();
+    more |= serve_light_clients();
     if (more) continue;
     lag_.note_emptied(now_);
     std::this_thread::sleep_until(now_ + std::max<Duration>(shortest_round, gathering));
@@ -128,27 +128,27 @@ void Forwarder::run(const std::stop_token& stop) {
 
 void Forwarder::release_held() {
   keepalives_.release(now_, [&](auto bytes) {
-    const Parsed parsed = *parse_phone_packet(bytes, Way::from_phone);
+    const Parsed parsed = *parse_client_packet(bytes, Way::from_client);
     if (watch_.is_keepalive(parsed.packet, parsed.flow)) return send_to_balancer(bytes, parsed);
-    --phone_packets_;  // The phone has spoken meanwhile, and so would not have sent it.
+    --client_packets_;  // The client has spoken meanwhile, and so would not have sent it.
   });
   uplink_.flush();
   upward_.release(now_, [&](auto bytes) {
-    watch_.expect(rising_.emplace_back(bytes, *parse_phone_packet(bytes, Way::from_phone)).second.flow);
+    watch_.expect(rising_.emplace_back(bytes, *parse_client_packet(bytes, Way::from_client)).second.flow);
   });
-  for (const auto& [bytes, parsed] : rising_) take_from_phone(bytes, parsed);
+  for (const auto& [bytes, parsed] : rising_) take_from_client(bytes, parsed);
   rising_.clear();
   uplink_.flush();
-  downward_.release(now_, [&](auto bytes) { send_to_phone(bytes, parse_phone_packet(bytes, Way::to_phone)->flow); });
+  downward_.release(now_, [&](auto bytes) { send_to_client(bytes, parse_client_packet(bytes, Way::to_client)->flow); });
 }
 
-std::optional<Forwarder::Parsed> Forwarder::parse_phone_packet(ByteView bytes, Way way) {
+std::optional<Forwarder::Parsed> Forwarder::parse_client_packet(ByteView bytes, Way way) {
   Parsed parsed;
   const bool sound = parse(bytes.data(), bytes.data() + bytes.size(), parsed.packet) == Drop::none;
   parsed.is_segment = sound && parsed.packet.kind == PacketKind::segment;
   // Like a real router, it reads no ports from anything but a whole segment, and passes on what it cannot read.
   if (!parsed.is_segment) parsed.packet.source_port = parsed.packet.destination_port = 0;
-  const auto flow = id_of(way == Way::from_phone ? parsed.packet.inbound_flow() : parsed.packet.outbound_flow());
+  const auto flow = id_of(way == Way::from_client ? parsed.packet.inbound_flow() : parsed.packet.outbound_flow());
   if (!flow) return std::nullopt;
   parsed.flow = *flow;
   return parsed;
@@ -237,9 +237,9 @@ void Forwarder::order_fakes() {
 }
 
 void Forwarder::write_tally() {
-  const int32_t sent = std::max(phone_packets_, 0);
+  const int32_t sent = std::max(client_packets_, 0);
   if (sent == 0 && fakes_ == 0) return;
-  phone_packets_ -= sent;
+  client_packets_ -= sent;
   tallies_.write({micros(role_.clock.at(now_)), static_cast<uint32_t>(sent), std::exchange(fakes_, 0)});
 }
 
@@ -255,7 +255,7 @@ void Forwarder::write_hindrance() {
                      .longest_hold = micros(std::exchange(longest_lag_, {}))});
 }
 
-bool Forwarder::read_phones(int tun) {
+bool Forwarder::read_clients(int tun) {
   size_t count = 0;
   for (; count < batch_size; ++count) {
     const std::span<uint8_t> buffer = tun_buffers_[count];
@@ -267,10 +267,10 @@ bool Forwarder::read_phones(int tun) {
   return count == batch_size;
 }
 
-bool Forwarder::serve_light_phones() {
+bool Forwarder::serve_light_clients() {
   if (!light_) return false;
   light_->flush();
-  for (size_t count = 0; count < phone_batches_per_round * batch_size;) {
+  for (size_t count = 0; count < client_batches_per_round * batch_size;) {
     const auto& packets = light_->receive();
     if (packets.empty()) return false;
     for (const std::span<uint8_t> packet : packets) admit(packet);
@@ -281,14 +281,14 @@ bool Forwarder::serve_light_phones() {
 }
 
 void Forwarder::admit(std::span<uint8_t> bytes) {
-  const auto parsed = parse_phone_packet(bytes, Way::from_phone);
+  const auto parsed = parse_client_packet(bytes, Way::from_client);
   if (!parsed) return;
-  ++phone_packets_;
+  ++client_packets_;
   if (lose(parsed->flow)) return;
   if (const Duration delay = one_way(parsed->flow); delay > 0s) {
     upward_.hold(bytes, now_ + delay);
   } else {
-    take_from_phone(bytes, *parsed);
+    take_from_client(bytes, *parsed);
   }
 }
 
@@ -316,14 +316,14 @@ void Forwarder::take_from_gate(std::span<uint8_t> bytes, uint32_t sender) {
   const std::optional<Node> host = host_at(sender);
   const bool is_relayed = host && host->kind == NodeKind::balancer && bytes.size() >= 40;
   if (is_relayed) sender = take_marked_sender(bytes.data());
-  const auto parsed = parse_phone_packet(bytes, Way::to_phone);
+  const auto parsed = parse_client_packet(bytes, Way::to_client);
   if (!parsed) return turn_back(bytes);
   if (lose(parsed->flow)) return;
   watch_.expect(parsed->flow);
   replies_.push_back({bytes, *parsed, sender});
 }
 
-// What a host of the fleet sends to the service's address goes to a balancer, as a phone's packet does.
+// What a host of the fleet sends to the service's address goes to a balancer, as a client's packet does.
 void Forwarder::turn_back(ByteView bytes) {
   Packet packet;
   if (parse(bytes.data(), bytes.data() + bytes.size(), packet) != Drop::none) return;
@@ -336,17 +336,17 @@ void Forwarder::turn_back(ByteView bytes) {
 void Forwarder::pass_on_replies() {
   for (const auto& [bytes, parsed, backend] : replies_) {
     if (parsed.is_segment)
-      watch_.to_phone(bytes.data(), parsed.packet, parsed.flow, backend, micros(role_.clock.at(now_)));
+      watch_.to_client(bytes.data(), parsed.packet, parsed.flow, backend, micros(role_.clock.at(now_)));
     if (const Duration delay = one_way(parsed.flow); delay > 0s) {
       downward_.hold(bytes, now_ + delay);
     } else {
-      send_to_phone(bytes, parsed.flow);
+      send_to_client(bytes, parsed.flow);
     }
   }
   replies_.clear();
 }
 
-void Forwarder::take_from_phone(std::span<uint8_t> bytes, const Parsed& parsed) {
+void Forwarder::take_from_client(std::span<uint8_t> bytes, const Parsed& parsed) {
   if (!parsed.is_segment || !watch_.is_keepalive(parsed.packet, parsed.flow)) return send_to_balancer(bytes, parsed);
   keepalives_.hold(bytes, now_ + std::chrono::duration_cast<Duration>(keepalive_step * random_.fraction()));
 }
@@ -355,15 +355,15 @@ void Forwarder::send_to_balancer(std::span<uint8_t> bytes, const Parsed& parsed)
   const uint32_t balancer = group_.pick(parsed.flow);
   if (parsed.is_segment) {
     const Micros sent_at = micros(role_.clock.at(now_ - one_way(parsed.flow)));
-    watch_.from_phone(bytes.data(), parsed.packet, parsed.flow, balancer, sent_at, micros(role_.clock.at(now_)));
+    watch_.from_client(bytes.data(), parsed.packet, parsed.flow, balancer, sent_at, micros(role_.clock.at(now_)));
   }
   if (balancer != 0) uplink_.add(balancer, remix(parsed.flow), bytes);
 }
 
-void Forwarder::send_to_phone(ByteView bytes, FlowId flow) {
+void Forwarder::send_to_client(ByteView bytes, FlowId flow) {
   const uint32_t tail = address_tail_of(flow);
-  if (light_ && light_->has_heard(worker_of_phone(tail))) return light_->add(worker_of_phone(tail), bytes);
-  const bool timestamps = tail < phone_block(static_cast<int>(router_of_phone(tail)), false);
+  if (light_ && light_->has_heard(worker_of_client(tail))) return light_->add(worker_of_client(tail), bytes);
+  const bool timestamps = tail < client_block(static_cast<int>(router_of_client(tail)), false);
   if (write(timestamps ? with_timestamps_fd : without_timestamps_fd, bytes.data(), bytes.size()) < 0) ++failed_writes_;
 }
 

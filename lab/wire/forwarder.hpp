@@ -17,7 +17,7 @@
 
 namespace hover::lab {
 
-// A router's packet loop. Half of a phone's round trip is spent each way.
+// A router's packet loop. Half of a client's round trip is spent each way.
 //
 //   TUN -> loss -> delay -> ECMP -> balancer
 //   TUN <- delay <- loss <- gate
@@ -34,7 +34,7 @@ class Forwarder {
   void add_flood(const Flood& flood);
 
  private:
-  // A packet's headers, and the phone that it is from or to.
+  // A packet's headers, and the client that it is from or to.
   struct Parsed {
     Packet packet;
     FlowId flow = 0;
@@ -45,9 +45,9 @@ class Forwarder {
     Parsed parsed;
     uint32_t backend = 0;
   };
-  enum class Way : uint8_t { from_phone, to_phone };
+  enum class Way : uint8_t { from_client, to_client };
 
-  [[nodiscard]] static std::optional<Parsed> parse_phone_packet(ByteView bytes, Way way);
+  [[nodiscard]] static std::optional<Parsed> parse_client_packet(ByteView bytes, Way way);
 
   void hear_greetings();
   void exchange_hellos();
@@ -59,8 +59,8 @@ class Forwarder {
   void release_held();
 
   // These return whether there may be more.
-  bool read_phones(int tun);
-  bool serve_light_phones();
+  bool read_clients(int tun);
+  bool serve_light_clients();
   bool read_gates();
   bool read_bundles();
 
@@ -68,9 +68,9 @@ class Forwarder {
   void take_from_gate(std::span<uint8_t> bytes, uint32_t sender);
   void turn_back(ByteView bytes);
   void pass_on_replies();
-  void take_from_phone(std::span<uint8_t> bytes, const Parsed& parsed);
+  void take_from_client(std::span<uint8_t> bytes, const Parsed& parsed);
   void send_to_balancer(std::span<uint8_t> bytes, const Parsed& parsed);
-  void send_to_phone(ByteView bytes, FlowId flow);
+  void send_to_client(ByteView bytes, FlowId flow);
   [[nodiscard]] bool lose(FlowId flow);
   [[nodiscard]] Duration one_way(FlowId flow) const;
 
@@ -92,7 +92,7 @@ class Forwarder {
   ReceiveBatch received_;
   PacketBuffers tun_buffers_;
   Uplink uplink_;
-  std::unique_ptr<LightLink> light_;                           // If the scenario has light phones.
+  std::unique_ptr<LightLink> light_;                           // If the scenario has light clients.
   std::vector<std::pair<std::span<uint8_t>, Parsed>> rising_;  // The batch that has left upward_.
   std::vector<Reply> replies_;                                 // The batch in received_.
 
@@ -111,7 +111,7 @@ class Forwarder {
   Instant next_tally_;
   Instant next_hindrance_;
   uint32_t probe_serial_ = 0;
-  int32_t phone_packets_ = 0;
+  int32_t client_packets_ = 0;
   int32_t fakes_ = 0;
   uint32_t socket_drops_ = 0;  // As last read.
   uint64_t failed_writes_ = 0;

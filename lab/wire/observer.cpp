@@ -5,8 +5,8 @@
 #include <iostream>
 #include <thread>
 
-#include "fleet/channel/channel.hpp"
 #include "fleet/base/ports.hpp"
+#include "fleet/channel/channel.hpp"
 #include "lab/check/marks.hpp"
 #include "lab/check/record_file.hpp"
 #include "lab/fleet/steady_time.hpp"
@@ -44,10 +44,10 @@ class Observer {
         lookups_(role.folder.records()),
         table_uses_(role.folder.records()) {}
 
-  void see(const Capture::Sighting& sighting) {
-    const uint8_t* ip = sighting.bytes.data();
-    const ByteView udp = sighting.bytes.subspan((ip[0] & 0x0fU) * size_t{4});
-    const Micros at = micros(clock_.at(sighting.at));
+  void see(const Capture::SocketEntry& socket_entry) {
+    const uint8_t* ip = socket_entry.bytes.data();
+    const ByteView udp = socket_entry.bytes.subspan((ip[0] & 0x0fU) * size_t{4});
+    const Micros at = micros(clock_.at(socket_entry.at));
     if (load16(&udp[2]) == control_port) {
       see_query(udp.subspan(udp_header_size), at);
     } else {
@@ -107,7 +107,7 @@ int run_observer(const RoleSetup& role) {
   Observer observer(role);
   {
     const std::jthread watching([&](const std::stop_token& stop) {
-      const auto see = [&](const Capture::Sighting& sighting) { observer.see(sighting); };
+      const auto see = [&](const Capture::SocketEntry& socket_entry) { observer.see(socket_entry); };
       while (!stop.stop_requested()) capture.read(50ms, see);
       // The probes may never pause, so the last packets get a fixed time to come out of the ring.
       const Instant until = steady_now() + 30ms;

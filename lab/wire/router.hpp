@@ -4,7 +4,7 @@
 
 namespace hover::lab {
 
-// The simulated router in front of one block of phones. It also orders its part of each flood.
+// The simulated router in front of one block of clients. It also orders its part of each flood.
 int run_router(const RoleSetup& role);
 
 }  // namespace hover::lab

@@ -2,8 +2,8 @@
 
 #include <numeric>
 
-#include "balancer/lookups/phone_search.hpp"
-#include "balancer/withdrawal/referees.hpp"
+#include "balancer/lookups/client_search.hpp"
+#include "balancer/withdrawal/reference_gates.hpp"
 #include "fleet/base/build_packet.hpp"
 #include "fleet/base/release.hpp"
 
@@ -62,7 +62,7 @@ bool is_intact(const Packet& packet, ByteView bytes) {
 }  // namespace
 
 Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const TableView& view,
-                   const Holdings& stored, Instant now)
+                   const SavedState& stored, Instant now)
     : config_(config),
       view_(view),
       channel_(identity.address, keys.control, identity.seed),
@@ -126,8 +126,8 @@ void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint1
                  },
                  [&](const Query& query) { answer_query(*received, query, now); },
                  [&](const Answers& answers) { take_answers(from, answers, now); },
-                 [&](const Wills& wills) {
-                   if (wills.obituary && poller_.member_at(from)) lookups_.take(from, *wills.obituary, now);
+                 [&](const ListUpdates& wills) {
+                   if (wills.death_notice && poller_.member_at(from)) lookups_.take(from, *wills.death_notice, now);
                  },
                  [](const auto& /*other*/) {},
              },
@@ -166,12 +166,12 @@ void Balancer::answer_query(const Received& message, const Query& query, Instant
   for (const Lookup& question : query.recalls)
     SynSearch::is_about_syn(question) ? syn_search_.answer(message, question)
                                       : lookups_.answer_recall(message, question);
-  if (query.ask_clearance && !catch_up_) clearing_.take(message, *query.ask_clearance, now);
+  if (query.ask_reset_check && !catch_up_) clearing_.take(message, *query.ask_reset_check, now);
   if (query.tap) taps_.handle(message, *query.tap, exchange_.keys());
   if (query.explain) channel_.reply(message, Answers{.explanation = explain(*query.explain)});
-  if (query.find_phone && exchange_.set()) {
-    const PhoneFound found = search_claims(*query.find_phone, view_.tables().key, claims_, exchange_.set()->set);
-    channel_.reply(message, Answers{.phone_found = found});
+  if (query.find_client && exchange_.set()) {
+    const ClientFound found = search_claims(*query.find_client, view_.tables().key, claims_, exchange_.set()->set);
+    channel_.reply(message, Answers{.client_found = found});
   }
 }
 
@@ -264,19 +264,19 @@ void Balancer::stop_gap() {
 void Balancer::handle_referral(const Referral& referral, Instant now) {
   notice_pause(now);
   const Packet& packet = referral.arrival.packet;
-  if (referral.errand == Errand::message) {
+  if (referral.slow_task == SlowTask::message) {
     handle_message({load32(packet.source.data())}, referral.bytes, now, data_port);
   } else if (packet.kind == PacketKind::fragment) {
     gather(referral, now);
   } else {
-    run_errand(referral.errand, referral.arrival, referral.bytes, now);
+    run_slow_task(referral.slow_task, referral.arrival, referral.bytes, now);
   }
 }
 
-void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes, Instant now) {
+void Balancer::run_slow_task(SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant now) {
   const Packet& packet = arrival.packet;
-  if (errand == Errand::claimed_syn) return take_syn(arrival, bytes, now);
-  if (errand != Errand::doubt && !arrival.bounced) {
+  if (slow_task == SlowTask::claimed_syn) return take_syn(arrival, bytes, now);
+  if (slow_task != SlowTask::doubt && !arrival.bounced) {
     // An earlier packet's lookup may have ended while this one was queued.
     const Lead lead = best_lead(view_, arrival.hash, packet.timestamp_echo, Numbers::of(packet));
     const Route route = view_.tables().route(lead.backend);
@@ -288,7 +288,7 @@ void Balancer::run_errand(Errand errand, const Arrival& arrival, ByteView bytes,
   // A gate calls off a handshake on the lookup alone.
   if (Numbers::of(packet).proof == Proof::seq && !is_intact(packet, bytes))
     return outbox_.drops.count(Drop::bad_checksum);
-  lookups_.hold(errand, arrival, bytes, now);
+  lookups_.hold(slow_task, arrival, bytes, now);
 }
 
 void Balancer::take_syn(const Arrival& arrival, ByteView syn, Instant now) {
@@ -331,7 +331,7 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
 void Balancer::gather(const Referral& referral, Instant now) {
   const Fragment fragment(view_.tables().key, referral.arrival.packet, referral.bytes);
   const Ipv4 gatherer = peers_.meeting_point(fragment.key, now);
-  if (referral.errand == Errand::route_fragment && gatherer != view_.tables().self) {
+  if (referral.slow_task == SlowTask::route_fragment && gatherer != view_.tables().self) {
     return outbox_.send({gatherer, {.leg = Leg::fragment}}, referral.bytes);
   }
   const auto whole = reassembler_.add(fragment, now);
@@ -341,7 +341,7 @@ void Balancer::gather(const Referral& referral, Instant now) {
   Verdict verdict = decide_packet(view_, whole->data(), whole->data() + whole->size(), arrival);
   if (arrival.packet.kind == PacketKind::fragment) verdict = Verdict::drop(Drop::bad_fragment);
   if (verdict.next_hop) outbox_.send(verdict, *whole);
-  if (verdict.errand != Errand::none) run_errand(verdict.errand, arrival, *whole, now);
+  if (verdict.slow_task != SlowTask::none) run_slow_task(verdict.slow_task, arrival, *whole, now);
   if (verdict.reason != Drop::none) outbox_.drops.count(verdict.reason);
 }
 
@@ -393,7 +393,7 @@ void Balancer::tick(Instant now) {
   if (now >= greet_routers_at_) review_standing(now);
   // So that no controller takes it for ready on an earlier process's fitness.
   if (std::exchange(was_ready_, ready()) != ready() || now >= report_at_) report(now);
-  compare_through_referees(now);
+  compare_through_reference_gates(now);
   greet(now);
 }
 
@@ -412,8 +412,9 @@ void Balancer::follow_moves(Instant now) {
   }
 }
 
-// Outlines cannot tell a phone from a fake. So from the first news of a flood a balancer leaves the phones to its peers
-// until its claims have come, unless it is needed. It does the same in a large fleet, where they would wait seconds.
+// Outlines cannot tell a client from a fake. So from the first news of a flood a balancer leaves the clients to its
+// peers until its claims have come, unless it is needed. It does the same in a large fleet, where they would wait
+// seconds.
 bool Balancer::must_await_filter(Instant now) const {
   const bool is_large = config_.fleet_connections > most_connections_by_outline;
   return view_.tables().unfiltered_buckets.get() != 0 && (awaits_filter_ || is_large || peers_.are_flooded(now)) &&
@@ -491,7 +492,7 @@ void Balancer::review_standing(Instant now) {
   measured.losses.more_gates = std::max(poller_.unreached(), Losses::max_gates) - Losses::max_gates;
   const uint8_t percent = measured.handicap.loss_percent;
   if (!withdrawal_.has_left() && now < service_changed_at_ + time_to_try_service) measured.handicap = {};
-  // Its patience begins only with the referees' answer, so it asks as soon as it has lost a gate.
+  // Its patience begins only with the reference gates' answer, so it asks as soon as it has lost a gate.
   if (withdrawal_.losses().gates.empty() && !measured.losses.gates.empty()) compared_at_ = Instant::min();
   withdrawal_.review(std::move(measured), now);
 
@@ -513,8 +514,8 @@ void Balancer::tell_of_change() {
 }
 
 // While it is behind it asks more often, so that it returns quickly if its peers fail. So does a new one, since no
-// peer can leave to it until the referees hear that its host has been tried.
-void Balancer::compare_through_referees(Instant now) {
+// peer can leave to it until the reference gates hear that its host has been tried.
+void Balancer::compare_through_reference_gates(Instant now) {
   const bool is_urgent = withdrawal_.is_behind() || now < started_at_ + time_to_try_host + report_interval;
   if (now < compared_at_ + (is_urgent ? peer_greeting_interval : report_interval)) return;
   compared_at_ = now;
@@ -524,11 +525,11 @@ void Balancer::compare_through_referees(Instant now) {
     for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
   }
   if (!exchange_.set()) return;
-  const std::vector<BackendId> referees = choose_referees(exchange_.set()->set, poller_.unproven(now));
-  paths_.set_witnesses(referees);
+  const std::vector<BackendId> reference_gates = choose_reference_gates(exchange_.set()->set, poller_.unproven(now));
+  paths_.set_witnesses(reference_gates);
   if (peers_.count() == 0) return;
   status.fitness = fitness();
-  for (const BackendId gate : referees) poller_.send(gate, status);
+  for (const BackendId gate : reference_gates) poller_.send(gate, status);
 }
 
 void Balancer::handle_lost_answers() {

@@ -1,29 +1,29 @@
 #pragma once
 
-#include "balancer/floods/allowances.hpp"
 #include "balancer/catch_up.hpp"
-#include "balancer/resets/clearing.hpp"
-#include "balancer/placement/early_syns.hpp"
 #include "balancer/fleet_clock.hpp"
+#include "balancer/floods/allowances.hpp"
 #include "balancer/fragments.hpp"
 #include "balancer/lookups/lookups.hpp"
-#include "balancer/withdrawal/router_link.hpp"
+#include "balancer/lookups/tracking.hpp"
+#include "balancer/placement/early_syns.hpp"
 #include "balancer/placement/steering.hpp"
 #include "balancer/placement/syn_search.hpp"
-#include "balancer/lookups/tracking.hpp"
-#include "balancer/uplink.hpp"
 #include "balancer/placement/weights_in_force.hpp"
+#include "balancer/resets/clearing.hpp"
+#include "balancer/uplink.hpp"
+#include "balancer/withdrawal/router_link.hpp"
 #include "balancer/withdrawal/withdrawal.hpp"
-#include "fleet/set/set_exchange.hpp"
 #include "fleet/messages/tap_server.hpp"
+#include "fleet/set/set_exchange.hpp"
 
 namespace hover {
 
-// A packet whose verdict had an errand.
+// A packet whose verdict had a slow task.
 struct Referral {
-  Errand errand = Errand::none;
+  SlowTask slow_task = SlowTask::none;
   Arrival arrival;
-  Bytes bytes;  // The phone's packet.
+  Bytes bytes;  // The client's packet.
 };
 
 // Totals since the process started, and gauges.
@@ -33,7 +33,7 @@ struct BalancerStats {
 };
 
 // A balancer's control thread, as a state machine: it keeps the tables that packet/balancer/decide.hpp reads, and does
-// the errands that the decision refers to it. It makes no system call, and is not thread-safe.
+// the slow tasks that the decision refers to it. It makes no system call, and is not thread-safe.
 //
 // Give it each control datagram and each referral, and call tick() every tick_interval. After any of them, send
 // take_datagrams(), take_packets() and take_probes(). Write what take_to_store() gives to disk. When take_new_set()
@@ -48,13 +48,13 @@ class Balancer {
   struct Identity {
     Ipv4 address;
     uint64_t seed = 0;         // Differs between starts.
-    Duration least_round{};    // As for Rota.
+    Duration least_round{};    // As for Poll schedule.
     uint64_t secret_seed = 0;  // Nothing that it sends gives this one away.
   };
 
   // `stored` is what was last on disk. TableLayout makes the view.
   Balancer(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const TableView& view,
-           const Holdings& stored, Instant now);
+           const SavedState& stored, Instant now);
 
   void handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port = control_port);
   void handle_referral(const Referral& referral, Instant now);
@@ -84,7 +84,7 @@ class Balancer {
   [[nodiscard]] std::vector<Datagram> take_packets() { return std::exchange(outbox_.packets, {}); }
   [[nodiscard]] std::vector<Bytes> take_probes() { return router_link_.take_probes(); }
   [[nodiscard]] SharedSet take_new_set() { return std::exchange(new_set_, nullptr); }
-  [[nodiscard]] std::optional<Holdings> take_to_store() { return exchange_.take_to_store(); }
+  [[nodiscard]] std::optional<SavedState> take_to_store() { return exchange_.take_to_store(); }
 
   [[nodiscard]] std::vector<std::string> take_news();  // For the log.
 
@@ -136,14 +136,14 @@ class Balancer {
   void review_standing(Instant now);
   void appoint_deputies(Instant now);
   void tell_of_change();
-  void compare_through_referees(Instant now);
+  void compare_through_reference_gates(Instant now);
   void start_over(Instant now);
   void greet(Instant now);
   void greet_peers(const Greeting& greeting, Instant now);
   void pass_weights_on(Ipv4 peer, Instant now);
   void tell_of_deafness();
   void report(Instant now);
-  void run_errand(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
+  void run_slow_task(SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant now);
   void take_syn(const Arrival& arrival, ByteView syn, Instant now);
   void offer_to_claimant(const Arrival& arrival, ByteView syn);
   void gather(const Referral& referral, Instant now);

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover {
 
@@ -10,7 +10,7 @@ namespace hover {
 // It listens until a controller vouches for a version, or long enough for every peer and gate to have named theirs.
 // The newest one named by then is the target. Later ones are not, or a busy fleet would never let it finish.
 //
-// When it is `needed`, because most balancers are out, phones lose more by each moment than a late node could add.
+// When it is `needed`, because most balancers are out, clients lose more by each moment than a late node could add.
 // It then listens only for as long as a node that is up needs to answer.
 class CatchUp {
  public:

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "fleet/messages/fleet_time.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/messages/fleet_time.hpp"
 
 namespace hover {
 

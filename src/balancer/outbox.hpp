@@ -5,7 +5,7 @@
 
 namespace hover {
 
-// Phones' packets that the control thread is sending on, labelled and addressed to data ports, and its count of those
+// Clients' packets that the control thread is sending on, labelled and addressed to data ports, and its count of those
 // that it dropped instead.
 struct Outbox {
   void send(const Verdict& verdict, ByteView packet);

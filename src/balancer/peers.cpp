@@ -58,9 +58,9 @@ void Peers::hear(const Roll& roll, Instant now) {
   }
 }
 
-void Peers::note_better(Ipv4 referee, Betters betters, Instant now) {
+void Peers::note_better(Ipv4 reference_gate, Betters betters, Instant now) {
   absl::erase_if(better_, [&](const auto& entry) { return now >= entry.second.good_until; });
-  better_[referee] = {betters, now + count_lifetime};
+  better_[reference_gate] = {betters, now + count_lifetime};
 }
 
 void Peers::hear(Ipv4 peer, const Fitness& fitness, Instant now) {
@@ -164,7 +164,7 @@ Betters Peers::count_better(const Losses& losses, Instant now) const {
 
 Betters Peers::told_better(Instant now) const {
   Betters most;
-  for (const auto& [referee, told] : better_) {
+  for (const auto& [reference_gate, told] : better_) {
     if (now < told.good_until) most = most.at_least(told.betters);
   }
   return most;

@@ -16,7 +16,7 @@ class Peers {
   void hear(const Roll& roll, Instant now);
   void note_watcher(Ipv4 peer, Instant now);
   void hear(Ipv4 peer, const Fitness& fitness, Instant now);
-  void note_better(Ipv4 referee, Betters betters, Instant now);
+  void note_better(Ipv4 reference_gate, Betters betters, Instant now);
   void note_deaf(Ipv4 peer, Instant now);
   void note_starved(Ipv4 peer, Instant now);
 
@@ -39,7 +39,7 @@ class Peers {
   [[nodiscard]] bool lacks_table(Ipv4 peer, uint64_t counter, const Digest& digest) const;
   [[nodiscard]] bool any_lacks_table(uint64_t counter, const Digest& digest) const;
 
-  // Whether a balancer has entered or left service, or may have, within the time that a phone waits for an answer.
+  // Whether a balancer has entered or left service, or may have, within the time that a client waits for an answer.
   // Routers may then send a SYN's copies to different balancers.
   [[nodiscard]] bool may_be_rehashing(Instant now) const;
   void note_rehash(Instant now);

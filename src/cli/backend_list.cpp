@@ -3,9 +3,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "daemon/config.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/set/backend_set.hpp"
 #include "fleet/set/service_text.hpp"
-#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

@@ -9,8 +9,8 @@
 
 #include "daemon/controller/api/tokens.hpp"
 #include "fleet/base/text.hpp"
-#include "os/http/certificates.hpp"
 #include "os/fd.hpp"
+#include "os/http/certificates.hpp"
 #include "os/text_file.hpp"
 
 namespace hover {

@@ -16,7 +16,7 @@ constexpr Duration survey_patience = 1s;     // For the first answer of a gate t
 constexpr Duration trial_patience = 2500ms;  // For such a gate to try its server.
 constexpr Duration survey_interval = 30ms;
 constexpr Duration refusal_shown_for = 1h;
-constexpr Ticket notary_ticket = UINT64_MAX;
+constexpr Ticket permit_signer_ticket = UINT64_MAX;
 constexpr Ticket rekey_ticket = UINT64_MAX - 1;
 
 Bytes fingerprint(const NodeKeys& keys, const SigningKey& signing) {
@@ -56,9 +56,9 @@ Controller::Controller(const Options& options, Instant now, std::optional<Store>
       balancers_(options.fleet.balancers),
       controllers_(options.fleet.controllers),
       explainer_(channel_),
-      phone_search_(channel_),
+      client_search_(channel_),
       traffic_(channel_, signing_, remix(options.seed)),
-      notary_(channel_) {
+      permit_signer_(channel_) {
   if (!store) {
     keeper_ = std::make_unique<Committer>(options.bootstrap, settings_in(config_), options.seed);
     return;
@@ -78,10 +78,10 @@ void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Insta
   ask_for_signature(now);
 }
 
-void Controller::recall(Recollection recollection, Instant at) {
-  balancers_.recall(recollection.balancers, settled_at_);
-  removals_.recall(recollection.removals, at);
-  gates_.recall(std::move(recollection), at);
+void Controller::recall(SavedObservations saved_observations, Instant at) {
+  balancers_.recall(saved_observations.balancers, settled_at_);
+  removals_.recall(saved_observations.removals, at);
+  gates_.recall(std::move(saved_observations), at);
 }
 
 void Controller::ask_for_signature(Instant now) {
@@ -152,8 +152,8 @@ void Controller::explain(Ticket ticket, const std::vector<Flow>& flows, Instant 
   explainer_.start(ticket, flows, addresses_of(balancers_.up(now)), now);
 }
 
-void Controller::explain_phone(Ticket ticket, const std::vector<Flow>& flows, Instant now) {
-  phone_search_.start(ticket, flows, balancers_.best_informed(now), now);
+void Controller::explain_client(Ticket ticket, const std::vector<Flow>& flows, Instant now) {
+  client_search_.start(ticket, flows, balancers_.best_informed(now), now);
 }
 
 std::variant<RebalanceProgress, Effect> Controller::rebalance(const RebalanceRequest& request, Instant now) {
@@ -177,7 +177,7 @@ std::variant<RebalanceProgress, Effect> Controller::rebalance(const RebalanceReq
 
 void Controller::answer_inquiries(Instant now) {
   traffic_.tick(now);
-  if (const auto found = phone_search_.tick(now)) {
+  if (const auto found = client_search_.tick(now)) {
     if (found->flows) {
       explain(found->ticket, *found->flows, now);
     } else {
@@ -215,7 +215,7 @@ void Controller::handle_status(const Received& message, const Status& status, In
   eviction_.hear(from, status, now);
   if (status.roll) balancers_.note_running(status.roll->balancers);
   if (status.rebalance != 0) rebalancer_.hear_of(status.rebalance, now);
-  if (status.weights) weigher_.pass_on(*status.weights, now);
+  if (status.weights) weight_signer_.pass_on(*status.weights, now);
   if (status.served_doors) gates_.handle(*status.served_doors, now);
 
   Status reply;
@@ -233,7 +233,7 @@ void Controller::handle_status(const Received& message, const Status& status, In
 
 void Controller::handle_quorum(const Received& message, const Quorum& quorum, Instant now) {
   if (const std::optional<AskDrain>& ask = quorum.ask_drain) {
-    if (!is_of_living_boot(ask->question, now)) notary_.ask(message, *ask);
+    if (!is_of_living_boot(ask->question, now)) permit_signer_.ask(message, *ask);
     // A gate that is no member has no turn. A poll shows each side the other's version, and so brings its copy here.
     if (set() && knows_better(*ask, *set())) gates_.hurry(ask->question.gate);
   }
@@ -243,10 +243,10 @@ void Controller::handle_quorum(const Received& message, const Quorum& quorum, In
 void Controller::handle_answers(Ipv4 from, const Answers& answers) {
   for (const LookupAnswer& answer : answers.lookups) {
     explainer_.handle(from, answer);
-    phone_search_.handle(answer);
+    client_search_.handle(answer);
   }
   if (answers.explanation) explainer_.handle(from, *answers.explanation);
-  if (answers.phone_found) phone_search_.handle(*answers.phone_found);
+  if (answers.client_found) client_search_.handle(*answers.client_found);
   if (answers.tap) traffic_.handle(from, *answers.tap);
 }
 
@@ -265,7 +265,7 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
 void Controller::handle_answer(Ipv4 from, const PollAnswer& answer, Instant now) {
   gates_.handle(from, answer, now);
   eviction_.hear(from);
-  for (const Ipv4 testator : answer.findings.value_or(GateFindings{}).testators) eviction_.hear(testator);
+  for (const Ipv4 list_sender : answer.findings.value_or(GateFindings{}).list_senders) eviction_.hear(list_sender);
   if (const ServedDoors news = gates_.take_door_news(from, now); !news.doors.empty())
     tell_controllers(Status{.served_doors = news});
 }
@@ -314,14 +314,14 @@ void Controller::tick(Instant now) {
     for (Change& change : gates_.take_changes()) submit(no_answer, std::move(change), now);
   }
   ask_for_signature(now);
-  begin_notary_read(now);
+  begin_permit_signer_read(now);
   import_former_set();
   keeper_->tick(witness(now), now);
   follow_store(now);
   for (auto& [ticket, outcome] : confirmations_.take_due(now)) answers_.push_back({ticket, std::move(outcome)});
-  if (set() && replica_ != nullptr) weigher_.tick(*set(), signing_, replica_->unix_ms(now), now);
+  if (set() && replica_ != nullptr) weight_signer_.tick(*set(), signing_, replica_->unix_ms(now), now);
   gates_.tick(now);
-  notary_.tick(signing_, [&](Ipv4 gate) { return rebalancer_.part_of(gate, now); });
+  permit_signer_.tick(signing_, [&](Ipv4 gate) { return rebalancer_.part_of(gate, now); });
   answer_inquiries(now);
 }
 
@@ -388,19 +388,19 @@ void Controller::advance_removals(Instant now) {
 }
 
 // A store that has lost data vouches for nothing, and only the balancers can show that it has.
-void Controller::begin_notary_read(Instant now) {
-  if (!settled(now) || !notary_.begin_read(now)) return;
-  notary_needs_ = witness(now).newest;
-  keeper_->read_within(notary_ticket, word_life, now);
+void Controller::begin_permit_signer_read(Instant now) {
+  if (!settled(now) || !permit_signer_.begin_read(now)) return;
+  permit_signer_needs_ = witness(now).newest;
+  keeper_->read_within(permit_signer_ticket, word_life, now);
 }
 
-void Controller::end_notary_read(const Outcome& outcome, Instant now) {
+void Controller::end_permit_signer_read(const Outcome& outcome, Instant now) {
   const bool confirmed =
-      outcome.effect.ruling == Ruling::done && !keeper_->behind(notary_needs_) && !keeper_->has_offers();
+      outcome.effect.ruling == Ruling::done && !keeper_->behind(permit_signer_needs_) && !keeper_->has_offers();
   const auto is_spared = [&](const AskDrain& ask) {
     return knows_better(ask, *stored_) || is_of_living_boot(ask.question, now);
   };
-  notary_.end_read(confirmed ? stored_.get() : nullptr, settings_.drain_deadline, is_spared);
+  permit_signer_.end_read(confirmed ? stored_.get() : nullptr, settings_.drain_deadline, is_spared);
 }
 
 void Controller::collect_finished(Instant now) {
@@ -415,13 +415,13 @@ void Controller::collect_finished(Instant now) {
       continue;
     }
     if (change) change->waited += now - arrived;
-    if (ticket == notary_ticket) end_notary_read(outcome, now);
+    if (ticket == permit_signer_ticket) end_permit_signer_read(outcome, now);
     if (ticket == rekey_ticket) {
       if (rekeying_ && outcome.effect.ruling == Ruling::done) signed_with_ = *rekeying_;
       if (signed_with_ == set_keys_) retiring_ = false;
       rekeying_.reset();
     }
-    if (ticket == no_answer || ticket == notary_ticket || ticket == rekey_ticket) continue;
+    if (ticket == no_answer || ticket == permit_signer_ticket || ticket == rekey_ticket) continue;
     confirmations_.add(ticket, change, std::move(outcome), stored_ ? stored_->set : none, exchange_.version(), now);
   }
 }

@@ -3,18 +3,18 @@
 #include <variant>
 
 #include "control/changes/confirmations.hpp"
+#include "control/commits/record_keeper.hpp"
+#include "control/drain/permit_signer.hpp"
+#include "control/drain/service_removals.hpp"
 #include "control/health/eviction.hpp"
-#include "control/inspect/explainer.hpp"
 #include "control/health/gate_watch.hpp"
 #include "control/health/node_watch.hpp"
-#include "control/drain/notary.hpp"
-#include "control/inspect/phone_search.hpp"
-#include "control/placement/rebalancer.hpp"
-#include "control/commits/record_keeper.hpp"
-#include "control/drain/service_removals.hpp"
+#include "control/inspect/client_search.hpp"
+#include "control/inspect/explainer.hpp"
 #include "control/inspect/traffic_watch.hpp"
+#include "control/placement/rebalancer.hpp"
+#include "control/placement/weight_signer.hpp"
 #include "control/upgrade/committer.hpp"
-#include "control/placement/weigher.hpp"
 #include "fleet/set/in_force.hpp"
 #include "fleet/set/set_exchange.hpp"
 
@@ -57,10 +57,10 @@ class Controller {
   [[nodiscard]] const Bytes& signed_with() const { return signed_with_; }
   void recall_signature(Bytes signed_with) { signed_with_ = std::move(signed_with); }
   // Keep this between starts too. Recall it before the first tick, with the time at which it was true.
-  [[nodiscard]] Recollection recollect(Instant now) const {
+  [[nodiscard]] SavedObservations recollect(Instant now) const {
     return {gates_.recollect(now), balancers_.known_to_run(), gates_.seals(), removals_.recollect(now)};
   }
-  void recall(Recollection recollection, Instant at);
+  void recall(SavedObservations saved_observations, Instant at);
 
   // Answered with an Outcome once it is committed and the gates concerned have confirmed or had their time.
   void submit(Ticket ticket, Change change, Instant now);
@@ -68,8 +68,8 @@ class Controller {
   void read(Ticket ticket, Instant now);
   // Answered with a report for each flow.
   void explain(Ticket ticket, const std::vector<Flow>& flows, Instant now);
-  // The same for every connection of a phone, whatever its port. If that cannot be known, the answer is an Outcome.
-  void explain_phone(Ticket ticket, const std::vector<Flow>& flows, Instant now);
+  // The same for every connection of a client, whatever its port. If that cannot be known, the answer is an Outcome.
+  void explain_client(Ticket ticket, const std::vector<Flow>& flows, Instant now);
   // Starts a rebalance or keeps it going, unless there is a reason to refuse.
   std::variant<RebalanceProgress, Effect> rebalance(const RebalanceRequest& request, Instant now);
   [[nodiscard]] TrafficWatch& traffic() { return traffic_; }
@@ -136,8 +136,8 @@ class Controller {
   [[nodiscard]] bool is_of_living_boot(const DrainQuestion& question, Instant now) const;
   void evict_silent(Instant now);
   void advance_removals(Instant now);
-  void begin_notary_read(Instant now);
-  void end_notary_read(const Outcome& outcome, Instant now);
+  void begin_permit_signer_read(Instant now);
+  void end_permit_signer_read(const Outcome& outcome, Instant now);
   void collect_finished(Instant now);
   [[nodiscard]] Greeting greeting(Instant now) const;
   [[nodiscard]] QuorumPath path_for(const SeekQuorum& probe, Instant now) const;
@@ -174,14 +174,14 @@ class Controller {
   NodeWatch controllers_;
   std::map<Ipv4, std::vector<Address>> bfd_routers_;  // The last that each balancer named.
   Explainer explainer_;
-  PhoneSearch phone_search_;
+  ClientSearch client_search_;
   TrafficWatch traffic_;
-  Notary notary_;
+  PermitSigner permit_signer_;
   Eviction eviction_;
   ServiceRemovals removals_;
-  Version notary_needs_;             // The fleet's newest when the notary's read began.
+  Version permit_signer_needs_;      // The fleet's newest when the permit signer's read began.
   std::vector<Arrival> unsurveyed_;  // They came before this controller knew which backends serve.
-  Weigher weigher_{address_, channel_, {gates_, balancers_, controllers_}};
+  WeightSigner weight_signer_{address_, channel_, {gates_, balancers_, controllers_}};
   Confirmations confirmations_{gates_, balancers_};
   std::vector<Answer> answers_;
 };

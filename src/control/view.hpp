@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "fleet/messages/messages.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/messages/messages.hpp"
 
 namespace hover {
 

@@ -6,8 +6,8 @@
 #include <set>
 
 #include "fleet/base/prefix.hpp"
-#include "fleet/set/service_settings.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/service_settings.hpp"
 #include "os/sockets/udp.hpp"
 #include "packet/gate/handshake/handshake.hpp"
 
@@ -60,7 +60,7 @@ std::string format_nodes(const std::vector<Ipv4>& nodes) {
 }
 
 bool may_be_service(const Address& address) {
-  return may_be_phone(address) && !is_link_local(address) && (!address.is_ipv4() || address.data()[0] != 0);
+  return may_be_client(address) && !is_link_local(address) && (!address.is_ipv4() || address.data()[0] != 0);
 }
 
 }  // namespace

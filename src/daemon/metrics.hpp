@@ -7,8 +7,8 @@
 #include <mutex>
 #include <vector>
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/fleet_config.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "os/http/http.hpp"
 #include "packet/drop.hpp"
 

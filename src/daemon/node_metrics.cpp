@@ -1,8 +1,8 @@
 
 #include "balancer/balancer.hpp"
 #include "daemon/role_metrics.hpp"
-#include "fleet/set/door_names.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/door_names.hpp"
 #include "gate/gate.hpp"
 
 namespace hover {

@@ -2,8 +2,8 @@
 
 #include <vector>
 
-#include "fleet/channel/crypto.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/channel/crypto.hpp"
 #include "packet/hash.hpp"
 
 namespace hover {

@@ -12,7 +12,7 @@ namespace {
 
 constexpr Duration tick_interval = 100ms;
 constexpr Duration closing_tick_interval = 10ms;
-constexpr uint32_t least_device_mtu = 1280 + tunnel_overhead;  // Every IPv6 phone may send that much.
+constexpr uint32_t least_device_mtu = 1280 + tunnel_overhead;  // Every IPv6 client may send that much.
 
 // A gate that starts or wakes takes no connections until it has called every balancer, and they have had time to poll
 // it. Its programs take none once it has not run for long enough to have missed a drain.
@@ -30,8 +30,8 @@ constexpr Duration unlisted_trust = 1min;
 // overtake the other by as many datagrams as it holds (journal/a-busy-heir.md).
 constexpr size_t query_window = 16'384;
 
-// The rest after a census, which for a dense backend follows from how long it took.
-Duration rest_after_census(Duration took, bool urgent) {
+// The rest after a socket dump, which for a dense backend follows from how long it took.
+Duration rest_after_socket_dump(Duration took, bool urgent) {
   return urgent ? std::clamp<Duration>(10 * took, 200ms, 3s) : std::clamp<Duration>(200 * took, 20s, 5min);
 }
 
@@ -51,7 +51,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       paced_(member_, {identity.address, config, channel_, remix(identity.secret_seed) + 1}, view, claims_, host,
              identity.seed),
       health_(host),
-      testator_(view, host, channel_, remix(identity.seed + 3), identity.machine),
+      list_sender_(view, host, channel_, remix(identity.seed + 3), identity.machine),
       heir_(config, view, host, channel_, remix(identity.secret_seed + 3)),
       reply_paths_{{{view, host, false, identity.seed + 4}, {view, host, true, identity.seed + 6}}},
       balancers_(config.balancers.begin(), config.balancers.end()),
@@ -74,7 +74,8 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
   });
   follow_standing(now);
   examine(now);
-  if (claims_.is_busy()) call_every_balancer();  // Otherwise its first census is soon over, and it calls them then.
+  if (claims_.is_busy())
+    call_every_balancer();  // Otherwise its first socket dump is soon over, and it calls them then.
 }
 
 void Gate::call_every_balancer() {
@@ -100,22 +101,22 @@ void Gate::follow_standing(Instant now) {
     std::atomic_thread_fence(std::memory_order_release);
     tables_.has_id = true;
   }
-  if (member_.max_connections() != doorman_.cap()) keep_room(now);  // Before the first phone is let in.
+  if (member_.max_connections() != limit_setter_.cap()) keep_room(now);  // Before the first client is let in.
   if (takes_connections(now)) {
     tables_.answers_until_ms.set(host_.clock_ms() + longest_unnoticed_pause / 1ms);
   } else if (now >= caught_up_at_ || (knows && !member_.is_active()) || member_.must_close(now)) {
     tables_.answers_until_ms.set(0);
   }
   drain_.follow(member_.drain(now));
-  paced_.follow(now >= caught_up_at_ && census_ended_, now);
+  paced_.follow(now >= caught_up_at_ && socket_dump_ended_, now);
   keep_drain_age(now);
 }
 
-// Joining two histories of the store can give a member another id. Its phones hold stamps and cookies with the old one,
-// so the gate keeps that until it is idle, and tells the balancers. Those that hold format 1 would not understand.
+// Joining two histories of the store can give a member another id. Its clients hold stamps and cookies with the old
+// one, so the gate keeps that until it is idle, and tells the balancers. Those that hold format 1 would not understand.
 bool Gate::must_keep_id() const {
   if (!tables_.has_id || tables_.id == member_.standing().entry.id || !member_.holds_copy()) return false;
-  return !census_ended_ || has_connections() || host_.clock_ms() < tables_.answers_until_ms.get();
+  return !socket_dump_ended_ || has_connections() || host_.clock_ms() < tables_.answers_until_ms.get();
 }
 
 bool Gate::has_connections() const { return has_sockets_ || drain_.handshakes() != 0 || drain_.may_hold_connections(); }
@@ -145,11 +146,11 @@ void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   if (member_.is_active() && !was_active) examine(now);  // Its last look may be from before a deploy.
   std::visit(Match{
                  [&](const Hello&) { channel_.reply(*received, greeting()); },
-                 [&](const Status& status) { referee_.hear(*received, status, now); },
+                 [&](const Status& status) { reference_gate_.hear(*received, status, now); },
                  [&](const Poll& poll) { answer_poll(*received, poll, now); },
                  [&](const Query& query) { answer_query(*received, query); },
-                 [&](const Wills& wills) {
-                   if (wills.receipt) testator_.take(received->from, *wills.receipt);
+                 [&](const ListUpdates& wills) {
+                   if (wills.receipt) list_sender_.take(received->from, *wills.receipt);
                  },
                  [](const auto& /*other*/) {},
              },
@@ -171,7 +172,7 @@ void Gate::answer_query(const Received& message, const Query& query) {
   }
   for (const Orphan& orphan : query.unowned) {
     heir_.take(orphan);
-    if (reset_at_grave(view_, host_, orphan)) ++stats_.reset_orphans;
+    if (reset_at_closed_record(view_, host_, orphan)) ++stats_.reset_orphans;
   }
   if (!answers.lookups.empty() || !answers.located.empty()) channel_.reply(message, std::move(answers));
 }
@@ -180,13 +181,13 @@ void Gate::answer_query(const Received& message, const Query& query) {
 // and keeps those that it has. A gate that cannot list its sockets stays silent, or a new balancer would wait for it.
 void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   if (poll.wants_claims) trust(message.from, now);
-  if (!census_ended_ && census_failed_) return;
+  if (!socket_dump_ended_ && socket_dump_failed_) return;
   ++stats_.polls;
   follow_standing(now);  // So that the programs do what the answer says.
   // Or a new door would pass for one that is served.
   if (!health_.watches(tenancy_.doors())) examine(now);
   take_notices(now);
-  doorman_.hear_bound(poll.bound, now);
+  limit_setter_.hear_bound(poll.bound, now);
   health_.note_behind(poll.doors_behind, poll.doors_left_behind);
   seals_.hear_of(poll.sealing, host_.clock_ms());
   if (poll.members == 0 && poll.sealing == Sealing{}) seals_.hear_of_none();  // Only balancers count the members.
@@ -203,12 +204,12 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
     };
     const auto send = [&](PollAnswer early) { channel_.reply(message, std::move(early)); };
     answer.claims =
-        census_ended_ ? stream_pages(poll, page_after, send) : ClaimPage{.follows = {.position = UINT64_MAX}};
+        socket_dump_ended_ ? stream_pages(poll, page_after, send) : ClaimPage{.follows = {.position = UINT64_MAX}};
   } else {
-    answer.findings = health_.findings(poll.soundings);
+    answer.findings = health_.findings(poll.readiness_probes);
     answer.findings->spared = paced_.spared();
     answer.findings->holds_drain = newcomer_.holds_drain();
-    answer.findings->testators = heir_.heard(GateFindings::max_testators);
+    answer.findings->list_senders = heir_.heard(GateFindings::max_list_senders);
   }
   channel_.reply(message, std::move(answer));
 }
@@ -227,7 +228,7 @@ void Gate::take_notices(Instant now) {
       seals_.note_answered_syn();
       stats_.status.answered = stats_.status.answered.value_or(0) + 1;
     }
-    if (notice.kind != Notice::Kind::answered) testator_.note(notice.flow, now);
+    if (notice.kind != Notice::Kind::answered) list_sender_.note(notice.flow, now);
     has_sockets_ = has_sockets_ || is_new;
     if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened)
       reminders_.take(notice, now, is_new);
@@ -237,18 +238,18 @@ void Gate::take_notices(Instant now) {
 
 // Until it has counted the sockets, the last process's limit holds.
 void Gate::keep_room(Instant now) {
-  if (!census_ended_ || !is_abreast()) return;
+  if (!socket_dump_ended_ || !is_abreast()) return;
   take_notices(now);
-  doorman_.keep_cap(member_.max_connections(), claims_.connections(), in_census_ || tables_.lost_notice.get() != 0,
-                    now);
-  doorman_.keep_bound(claims_.connections(), now);
+  limit_setter_.keep_cap(member_.max_connections(), claims_.connections(),
+                         in_socket_dump_ || tables_.lost_notice.get() != 0, now);
+  limit_setter_.keep_bound(claims_.connections(), now);
 }
 
 void Gate::stand_by(Instant now) {
   caught_up_at_ = now + catch_up_time;
   last_tick_ = now;
   claims_.work(now);
-  end_census(now);
+  end_socket_dump(now);
 }
 
 Instant Gate::tick(Instant now) {
@@ -265,22 +266,22 @@ Instant Gate::tick(Instant now) {
   call_balancers(now);
   call_unmet(now);
   forget_retired(now);
-  referee_.tick(now);
+  reference_gate_.tick(now);
   if (now >= examine_at_) examine(now);
   take_notices(now);
   claims_.work(now);
-  end_census(now);
+  end_socket_dump(now);
   claims_.tick(host_.clock_ms(), now);
   seals_.tick(host_.clock_ms());
-  // A backend that turns phones away on purpose is behind for that reason. It shows only until room is made again.
+  // A backend that turns clients away on purpose is behind for that reason. It shows only until room is made again.
   if (!member_.is_active() || tables_.lacks_room_for({.attempt = Label::pass_on_bit})) {
     for (const bool ipv6 : {false, true}) health_.forgive(ipv6);
   }
   keep_room(now);
   reminders_.tick(elapsed, now);
-  testator_.set_forsaken(member_.is_forsaken(now));
-  testator_.tick(member_.set(), elapsed, now);
-  member_.set_wants_every_change(testator_.wants_newer_set());
+  list_sender_.set_forsaken(member_.is_forsaken(now));
+  list_sender_.tick(member_.set(), elapsed, now);
+  member_.set_wants_every_change(list_sender_.wants_newer_set());
   heir_.tick(balancers_, elapsed, now);
   for (const Flow& flow : reminders_.take_dropped()) health_.note_dropped(flow);
   watch_replies(now);
@@ -289,56 +290,57 @@ Instant Gate::tick(Instant now) {
   if (now >= caught_up_at_) service_closing_.tick(elapsed, now);
   if (claims_.is_busy()) return now;
   if (std::ranges::any_of(reply_paths_, &ReplyPath::is_busy)) return now + closing_tick_interval;
-  if (testator_.is_busy() || heir_.is_busy() || service_closing_.is_closing()) return now + closing_tick_interval;
+  if (list_sender_.is_busy() || heir_.is_busy() || service_closing_.is_closing()) return now + closing_tick_interval;
   return now + (drain_.is_closing() || paced_.would_bunch_in(tick_interval) ? closing_tick_interval : tick_interval);
 }
 
-bool Gate::begin_census(Instant now) {
-  if (in_census_ || drain_.is_closing()) return false;
-  const bool urgent = drain_.needs_census() || paced_.needs_census() || service_closing_.needs_census() ||
-                      tenancy_.needs_census() || newcomer_.needs_census() || claims_.needs_census(now) ||
-                      tables_.lost_notice.get() != 0;
-  if (census_ended_ && now < *census_ended_ + rest_after_census(*census_ended_ - census_began_, urgent)) {
+bool Gate::begin_socket_dump(Instant now) {
+  if (in_socket_dump_ || drain_.is_closing()) return false;
+  const bool urgent = drain_.needs_socket_dump() || paced_.needs_socket_dump() ||
+                      service_closing_.needs_socket_dump() || tenancy_.needs_socket_dump() ||
+                      newcomer_.needs_socket_dump() || claims_.needs_socket_dump(now) || tables_.lost_notice.get() != 0;
+  if (socket_dump_ended_ &&
+      now < *socket_dump_ended_ + rest_after_socket_dump(*socket_dump_ended_ - socket_dump_began_, urgent)) {
     return false;
   }
   take_notices(now);
   tables_.lost_notice.set(0);
-  claims_.begin_census();
-  drain_.begin_census();
-  newcomer_.begin_census();
-  paced_.begin_census();
-  census_began_ = now;
-  return in_census_ = true;
+  claims_.begin_socket_dump();
+  drain_.begin_socket_dump();
+  newcomer_.begin_socket_dump();
+  paced_.begin_socket_dump();
+  socket_dump_began_ = now;
+  return in_socket_dump_ = true;
 }
 
-void Gate::finish_census(Census census, Instant now) {
+void Gate::finish_socket_dump(SocketDump socket_dump, Instant now) {
   // A socket that is being moved cannot be closed, so it is waited for only until the deadline. It still takes a word.
-  const bool has_any = !census.is_empty();
-  if (drain_.must_close()) drain_.watch_for(std::exchange(census.moving, {}).size());
+  const bool has_any = !socket_dump.is_empty();
+  if (drain_.must_close()) drain_.watch_for(std::exchange(socket_dump.moving, {}).size());
   take_notices(now);
-  claims_.finish_census(census, now);
-  drain_.finish_census(census);
-  paced_.finish_census(census);
-  service_closing_.finish_census(census);
-  tenancy_.finish_census(census, now);
-  testator_.note_census(census);
+  claims_.finish_socket_dump(socket_dump, now);
+  drain_.finish_socket_dump(socket_dump);
+  paced_.finish_socket_dump(socket_dump);
+  service_closing_.finish_socket_dump(socket_dump);
+  tenancy_.finish_socket_dump(socket_dump, now);
+  list_sender_.note_socket_dump(socket_dump);
   has_sockets_ = claims_.connections() != 0 || has_any;
-  newcomer_.finish_census(census);
+  newcomer_.finish_socket_dump(socket_dump);
   is_listed_ = true;
-  end_census(now);
+  end_socket_dump(now);
 }
 
-void Gate::end_census(Instant now) {
+void Gate::end_socket_dump(Instant now) {
   if (!is_listed_ || claims_.is_busy()) return;
-  if (!std::exchange(census_ended_, now)) call_every_balancer();
-  in_census_ = is_listed_ = false;
-  doorman_.note_census();
+  if (!std::exchange(socket_dump_ended_, now)) call_every_balancer();
+  in_socket_dump_ = is_listed_ = false;
+  limit_setter_.note_socket_dump();
 }
 
-void Gate::abandon_census() {
+void Gate::abandon_socket_dump() {
   tables_.lost_notice.set(1);
-  census_failed_ = true;
-  in_census_ = false;
+  socket_dump_failed_ = true;
+  in_socket_dump_ = false;
 }
 
 // Under a thousandth of a core.
@@ -370,8 +372,8 @@ GateStats Gate::stats(Instant now) const {
   stats.closed_at_deadline = drain_.closed() + service_closing_.closed();
   stats.closed_before_deadline = paced_.closed_by_spreads();
   stats.repeated_syn_acks = reminders_.sent();
-  stats.heirs = testator_.heirs();
-  stats.will_amendments = testator_.amendments_sent();
+  stats.heirs = list_sender_.heirs();
+  stats.will_amendments = list_sender_.amendments_sent();
   stats.told_as_heir = heir_.told();
   for (const ReplyPath& path : reply_paths_) stats.reply_probes += path.probes_sent();
   stats.reply_relays = {reply_paths_[0].relays(), reply_paths_[1].relays()};
@@ -397,9 +399,9 @@ GateStatus Gate::status(Instant now) const {
           .life = tables_.life,
           .id = tables_.has_id ? std::optional(tables_.id) : std::nullopt,
           .unconfirmed_ms = member_.unconfirmed_ms(now),
-          .is_counting = !census_ended_,
+          .is_counting = !socket_dump_ended_,
           .rebalanced = static_cast<uint32_t>(paced_.closed_by_rebalances()),
-          .is_full = tables_.turnstile.is_full(),
+          .is_full = tables_.connection_limit.is_full(),
           .load = stats_.status.load,
           .is_booked = tables_.bookings.is_full(),
           .served = health_.served(),

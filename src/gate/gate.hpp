@@ -5,22 +5,22 @@
 
 #include "fleet/messages/tap_server.hpp"
 #include "gate/claims/claims.hpp"
-#include "gate/placement/doorman.hpp"
 #include "gate/drain/drain.hpp"
-#include "gate/families.hpp"
-#include "gate/health/health.hpp"
-#include "gate/resets/heir.hpp"
 #include "gate/drain/newcomer.hpp"
 #include "gate/drain/paced_closing.hpp"
-#include "gate/referee.hpp"
-#include "gate/handshake/reminders.hpp"
-#include "gate/reply_path.hpp"
-#include "gate/handshake/seals.hpp"
 #include "gate/drain/service_closing.hpp"
-#include "gate/standing.hpp"
+#include "gate/families.hpp"
+#include "gate/handshake/seals.hpp"
+#include "gate/handshake/syn_ack_retries.hpp"
+#include "gate/health/health.hpp"
+#include "gate/placement/limit_setter.hpp"
 #include "gate/placement/tenancy.hpp"
-#include "gate/resets/testator.hpp"
 #include "gate/placement/warming.hpp"
+#include "gate/reference_gate.hpp"
+#include "gate/reply_path.hpp"
+#include "gate/resets/heir.hpp"
+#include "gate/resets/list_sender.hpp"
+#include "gate/standing.hpp"
 
 namespace hover {
 
@@ -46,12 +46,12 @@ struct GateStats {
   DropCounts drops;
 };
 
-// A gate's process, as a state machine. It sees no phone's packet: it keeps the tables that packet/gate/tcp/judge.hpp
+// A gate's process, as a state machine. It sees no client's packet: it keeps the tables that packet/gate/tcp/judge.hpp
 // reads, answers polls and lookups, keeps the claims and runs the drain. It makes no system call but through Host.
 //
 // Give it each control datagram, and call tick() when it asks. After either, write take_standing() to disk, or
-// call set_storing(), and send take_datagrams(). Whenever begin_census() says so, list the services' sockets for
-// finish_census(), however long that takes. Until it has taken in the first, it answers polls without claims.
+// call set_storing(), and send take_datagrams(). Whenever begin_socket_dump() says so, list the services' sockets for
+// finish_socket_dump(), however long that takes. Until it has taken in the first, it answers polls without claims.
 class Gate {
  public:
   struct Identity {
@@ -78,20 +78,20 @@ class Gate {
   // Returns when to call it next.
   Instant tick(Instant now);
 
-  // Call it in place of tick() for as long as the host cannot be examined. Meanwhile it invites no new phones.
+  // Call it in place of tick() for as long as the host cannot be examined. Meanwhile it invites no new clients.
   void stand_by(Instant now);
 
-  [[nodiscard]] bool begin_census(Instant now);
-  [[nodiscard]] bool census_wants_silences() const { return paced_.wants_silences(); }
-  void finish_census(Census census, Instant now);
+  [[nodiscard]] bool begin_socket_dump(Instant now);
+  [[nodiscard]] bool socket_dump_wants_silences() const { return paced_.wants_silences(); }
+  void finish_socket_dump(SocketDump socket_dump, Instant now);
   // The sockets could not be listed, which says nothing of them.
-  void abandon_census();
+  void abandon_socket_dump();
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<std::string> take_news() { return member_.take_news(); }  // For the log.
   [[nodiscard]] std::optional<Bytes> take_standing() { return member_.take_to_store(); }
   [[nodiscard]] std::optional<Bytes> take_seals() { return seals_.take_to_store(host_.clock_ms()); }
-  // For Stored::opened. Losing it costs only that some phones are not reset after a reboot.
+  // For Stored::opened. Losing it costs only that some clients are not reset after a reboot.
   [[nodiscard]] std::optional<Bytes> take_opened(Instant now);
   // To be added to the end of that, as soon as may be.
   [[nodiscard]] Bytes take_newly_opened(Instant now);
@@ -118,7 +118,7 @@ class Gate {
  private:
   void follow_standing(Instant now);
   void keep_drain_age(Instant now);
-  void end_census(Instant now);
+  void end_socket_dump(Instant now);
   void take_notices(Instant now);
   void keep_room(Instant now);
   void answer_poll(const Received& message, const Poll& poll, Instant now);
@@ -145,21 +145,21 @@ class Gate {
   Host& host_;
   Channel channel_;
   TapServer taps_{channel_};
-  Referee referee_{channel_};
+  ReferenceGate reference_gate_{channel_};
   Member member_;
   Newcomer newcomer_{view_, host_.notes()};
   Seals seals_;
   Claims claims_;
-  Reminders reminders_;
+  SynAckRetries reminders_;
   Drain drain_;
   PacedClosing paced_;
   Tenancy tenancy_{view_, host_};
   ServiceClosing service_closing_{view_, claims_, host_, std::bind_front(&Member::confirm_closing, &member_)};
   Health health_;
   Warming warming_{tables_};
-  Testator testator_;
+  ListSender list_sender_;
   Heir heir_;
-  Doorman doorman_{tables_.turnstile, tables_.bookings, tables_.crowding};
+  LimitSetter limit_setter_{tables_.connection_limit, tables_.bookings, tables_.crowding};
   std::array<ReplyPath, 2> reply_paths_;  // For IPv4, and for IPv6.
   absl::btree_set<Ipv4> balancers_;
   absl::btree_map<Ipv4, Instant> unlisted_;  // When each stops being trusted.
@@ -171,12 +171,13 @@ class Gate {
   Instant last_tick_;
   Instant examine_at_;
   Instant store_opened_at_;
-  Instant census_began_;
-  std::optional<Instant> census_ended_;
-  bool in_census_ = false;
-  bool is_listed_ = false;  // The census is with the claims, which have yet to take it all in.
-  bool census_failed_ = false;
-  bool has_sockets_ = false;  // At the last census, or since. Unlike the count of connections, half-closed ones too.
+  Instant socket_dump_began_;
+  std::optional<Instant> socket_dump_ended_;
+  bool in_socket_dump_ = false;
+  bool is_listed_ = false;  // The socket dump is with the claims, which have yet to take it all in.
+  bool socket_dump_failed_ = false;
+  bool has_sockets_ =
+      false;  // At the last socket dump, or since. Unlike the count of connections, half-closed ones too.
   Families wired_{true, true};
   bool ready_ = true;
   Instant next_call_;

@@ -8,11 +8,11 @@
 #include "gate/drain/closer.hpp"
 #include "gate/notes.hpp"
 #include "packet/gate/paths/arrivals.hpp"
+#include "packet/gate/paths/reply_ways.hpp"
+#include "packet/gate/tables.hpp"
 #include "packet/gate/tcp/bare_segment.hpp"
 #include "packet/gate/tcp/examination.hpp"
-#include "packet/gate/paths/reply_ways.hpp"
 #include "packet/gate/tcp/socket_view.hpp"
-#include "packet/gate/tables.hpp"
 
 namespace hover {
 
@@ -21,12 +21,12 @@ struct SocketName {
   Flow flow;
 };
 
-// A port, at an address that the host has, to which the fleet sends no phone of this backend's, or may stop doing so.
+// A port, at an address that the host has, to which the fleet sends no client of this backend's, or may stop doing so.
 struct FarDoor {
   Address address;
   uint16_t port = 0;
   bool is_open_here = false;  // The gate stays ready for it.
-  bool has_share = false;     // It gets phones there, but a split may give them to another pool.
+  bool has_share = false;     // It gets clients there, but a split may give them to another pool.
 
   friend bool operator==(const FarDoor&, const FarDoor&) = default;
 };
@@ -42,13 +42,13 @@ class Host {
   // Reads the clock afresh, since the process may have been paused in the middle of a tick.
   [[nodiscard]] virtual bool has_passed(Instant /*time*/) { return false; }
 
-  // Of the way in. Phones are invited to send no more than fits it, whatever the fleet's setting.
+  // Of the way in. Clients are invited to send no more than fits it, whatever the fleet's setting.
   [[nodiscard]] virtual uint32_t device_mtu() { return UINT32_MAX; }
 
   // Whether the host has been set up with an address that the gate's tables hold.
   [[nodiscard]] virtual bool has_address(const Address& /*service*/) { return true; }
 
-  // The host's own new calls to these are to go to the fleet, as any phone's do.
+  // The host's own new calls to these are to go to the fleet, as any client's do.
   virtual void route_own_calls(std::vector<FarDoor> /*doors*/) {}
 
   // What the programs would see for the flow's next packet to `service`.
@@ -70,7 +70,7 @@ class Host {
 
   [[nodiscard]] virtual std::unique_ptr<Closer> make_closer() = 0;
 
-  virtual void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) = 0;
+  virtual void send_to_client(const Address& service, const Flow& flow, const BareSegment& segment) = 0;
 
   // The rest is for health. By default a host has no faults but those that socket() shows.
 

@@ -14,7 +14,7 @@ struct GateNotes {
   };
 
   bool is_newcomer = false;       // See Newcomer.
-  std::array<Door, 512> doors{};  // Those at which the fleet's phones may be connected.
+  std::array<Door, 512> doors{};  // Those at which the fleet's clients may be connected.
 };
 
 }  // namespace hover

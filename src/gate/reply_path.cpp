@@ -16,7 +16,7 @@ constexpr int most_evidence = 48;
 constexpr int against_relays = 3;
 constexpr int fading = 6;  // In a round in which no pair speaks for relays.
 
-// The few phones on one dead link repeat seldom. So the turns in which no probe was needed are saved up for them.
+// The few clients on one dead link repeat seldom. So the turns in which no probe was needed are saved up for them.
 constexpr size_t most_scouts = 48;
 constexpr size_t pairs_in_trial = 32;
 constexpr size_t pairs_per_relay = 2;
@@ -57,7 +57,7 @@ ReplyPath::ReplyPath(const GateView& gate, Host& host, bool ipv6, uint64_t seed)
 
 // Relays that an earlier release has left name no door until a reply is repeated, so the default service's is tried.
 void ReplyPath::follow_latest_repeat() {
-  Flow flow{.phone = ipv6_ ? Address{1, 1} : Address::of({1}),
+  Flow flow{.client = ipv6_ ? Address{1, 1} : Address::of({1}),
             .service_port = static_cast<uint16_t>(relays_.repeat_port.get()),
             .called = relays_.repeat_called.get()};
   if (flow.service_port == 0 && is_relaying_) flow.service_port = tables_.service.ports[0];

@@ -11,9 +11,9 @@ namespace hover {
 
 // Sends one family's replies through balancers while probes pass that way and fail directly.
 //
-// It is idle while replies are acknowledged. When one is not, it sends a probe directly (packet/tcp/reply_probe.hpp). If
-// that is lost it sends probes in pairs, one directly and one through a balancer. The two have the same ports, and so
-// come back by the same balancer. Loss anywhere else, at the phones or in a flood, therefore favours neither.
+// It is idle while replies are acknowledged. When one is not, it sends a probe directly (packet/tcp/reply_probe.hpp).
+// If that is lost it sends probes in pairs, one directly and one through a balancer. The two have the same ports, and
+// so come back by the same balancer. Loss anywhere else, at the clients or in a flood, therefore favours neither.
 class ReplyPath {
  public:
   // `seed` differs between gates, and between starts.

@@ -78,7 +78,7 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
   Reader reader(stored);
   reader.read(header);
   if (header.format != StoredHeader::current_format || header.check != checked(header).check) return;
-  if (!exchange_.adopt(load_holdings(reader.rest(), keys.set))) return;
+  if (!exchange_.adopt(load_saved_state(reader.rest(), keys.set))) return;
   follow_set(now);
   taken_drain_ = standing_.entry.drain;
   if (header.life != life) return;
@@ -111,7 +111,7 @@ void Member::tick(Instant now, bool has_connections) {
   if (has_cause(now) || must_close(now)) return seeker_.seek(due_drain(now), drain_deadline(), now);
   if (now < wonder_at_) return;
   wonder_at_ = now + unwatched_after;
-  seeker_.seek(departure, drain_deadline(), now, WordSeeker::Way::direct);
+  seeker_.seek(departure, drain_deadline(), now, PermitSeeker::Way::direct);
 }
 
 // No poll tells a backend that has left of its removal, or of later services. Its host's own calls depend on both.
@@ -127,14 +127,14 @@ void Member::hear_of(const DrainAge& age, Instant now) {
 }
 
 std::optional<Bytes> Member::take_to_store() {
-  // Hearsay moves a drain's start by a few milliseconds at many polls, which is not worth a write.
+  // HealthGossip moves a drain's start by a few milliseconds at many polls, which is not worth a write.
   if (!std::exchange(unstored_, false) && stored_began_ - drain_began_ < 1s) return std::nullopt;
   stored_began_ = drain_began_;
   earlier_drain_ = stored_drain();
   taken_drain_ = standing_.entry.drain;
   const auto began = std::chrono::ceil<std::chrono::milliseconds>(drain_began_.time_since_epoch());
   Bytes bytes = encode(checked({.life = life_, .drain_began_ms = static_cast<uint64_t>(began.count())}));
-  std::ranges::copy(store_holdings(exchange_.holdings()), std::back_inserter(bytes));
+  std::ranges::copy(store_saved_state(exchange_.saved_state()), std::back_inserter(bytes));
   return bytes;
 }
 
@@ -196,7 +196,7 @@ void Member::learn_of_controller(Ipv4 controller) {
 }
 
 // A balancer that is cut off from the controllers and its peers still polls the gates. If it stays behind, some of them
-// fetch the set that it lacks, and it takes that from them. Or it would go on sending phones to a drained backend, and
+// fetch the set that it lacks, and it takes that from them. Or it would go on sending clients to a drained backend, and
 // vouch for the old set to one that has come back with an old disk.
 void Member::fetch_for_straggler(const Received& message, const Poll& poll, Instant now) {
   if (now - newer_.heard_at >= straggling_after) {

@@ -3,7 +3,7 @@
 #include "fleet/set/drain.hpp"
 #include "fleet/set/in_force.hpp"
 #include "fleet/set/set_exchange.hpp"
-#include "gate/drain/word_seeker.hpp"
+#include "gate/drain/permit_seeker.hpp"
 
 namespace hover {
 
@@ -159,8 +159,8 @@ class Member {
   uint64_t taken_drain_ = 0;    // In what take_to_store() last gave.
   uint64_t earlier_drain_ = 0;  // On disk before that.
   std::optional<uint64_t> told_drain_;
-  WordSeeker seeker_;
-  WordSeeker services_seeker_;
+  PermitSeeker seeker_;
+  PermitSeeker services_seeker_;
 };
 
 }  // namespace hover

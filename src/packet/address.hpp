@@ -19,7 +19,7 @@ struct Ipv4 {
   }
 };
 
-// A phone's or the service's address: sixteen bytes in network order, IPv4 as ::ffff:a.b.c.d. Zero means none.
+// A client's or the service's address: sixteen bytes in network order, IPv4 as ::ffff:a.b.c.d. Zero means none.
 struct Address {
   uint64_t head = 0;
   uint64_t tail = 0;
@@ -53,10 +53,10 @@ HOVER_INLINE uint32_t called_name(const Address& address) {
   return name | (name - 1) >> 63;
 }
 
-// A connection's 5-tuple. The protocol is TCP, and the phone's family tells which of a service's addresses it called.
+// A connection's 5-tuple. The protocol is TCP, and the client's family tells which of a service's addresses it called.
 struct Flow {
-  Address phone;
-  uint16_t phone_port = 0;
+  Address client;
+  uint16_t client_port = 0;
   uint16_t service_port = 0;
   uint32_t called = 0;  // Zero at the default service's addresses, and otherwise the address's called_name().
 
@@ -64,12 +64,12 @@ struct Flow {
 
   template <typename State>
   friend State AbslHashValue(State state, const Flow& flow) {  // NOLINT(readability-identifier-naming)
-    return State::combine(static_cast<State&&>(state), flow.phone.head, flow.phone.tail, flow.phone_port,
+    return State::combine(static_cast<State&&>(state), flow.client.head, flow.client.tail, flow.client_port,
                           flow.service_port, flow.called);
   }
 };
 
-// What the phones call: an address of each family, either of which may be missing, and some ports.
+// What the clients call: an address of each family, either of which may be missing, and some ports.
 struct Service {
   static constexpr uint32_t max_ports = 16;
 
@@ -87,7 +87,7 @@ struct Service {
     }
     return false;
   }
-  [[nodiscard]] const Address& address_for(const Flow& flow) const { return flow.phone.is_ipv4() ? ipv4 : ipv6; }
+  [[nodiscard]] const Address& address_for(const Flow& flow) const { return flow.client.is_ipv4() ? ipv4 : ipv6; }
 };
 
 // A backend's place in the backend set. Fourteen bits, so that it fits in a stamp.

@@ -21,7 +21,7 @@ enum class Drop : uint8_t {  // NOLINT(readability-enum-initial-value): `probe` 
   queue_full,        // Needed a lookup, and too many were waiting.
   no_owner,          // No gate owns it.
   bad_fragment,      // Overlapping, oversized, or never completed.
-  out_of_order,      // Must wait for a handshake or a socket to settle. The phone sends it again.
+  out_of_order,      // Must wait for a handshake or a socket to settle. The client sends it again.
   bad_checksum,      // A SYN that was damaged on the way.
   not_opened,        // Finished a handshake, but no server listens, or the kernel refused to make a socket.
   no_id,             // Needs a stamp, and the gate has yet to learn its backend's id.

@@ -61,18 +61,18 @@ struct FlowHash {
   [[nodiscard]] HOVER_INLINE uint32_t low() const { return static_cast<uint32_t>(bits); }
 };
 
-// A flow as it is hashed: the phone's address as it is on the wire, then its port and the service's, both
+// A flow as it is hashed: the client's address as it is on the wire, then its port and the service's, both
 // little-endian.
 struct FlowWords {
   uint64_t head = 0;  // Only in IPv6.
   uint64_t body = 0;
   uint64_t last = 0;  // What is left, and in the top byte the length of it all.
 
-  HOVER_INLINE static FlowWords of_ipv4(uint32_t phone, uint16_t phone_port, uint16_t service_port) {
-    return {0, phone | ports(phone_port, service_port) << 32, ipv4_last};
+  HOVER_INLINE static FlowWords of_ipv4(uint32_t client, uint16_t client_port, uint16_t service_port) {
+    return {0, client | ports(client_port, service_port) << 32, ipv4_last};
   }
-  HOVER_INLINE static FlowWords of_ipv6(const Address& phone, uint16_t phone_port, uint16_t service_port) {
-    return {phone.head, phone.tail, ports(phone_port, service_port) | uint64_t{20} << 56};
+  HOVER_INLINE static FlowWords of_ipv6(const Address& client, uint16_t client_port, uint16_t service_port) {
+    return {client.head, client.tail, ports(client_port, service_port) | uint64_t{20} << 56};
   }
 
   [[nodiscard]] HOVER_INLINE bool is_ipv4() const { return last == ipv4_last; }
@@ -90,13 +90,13 @@ struct FlowWords {
  private:
   static constexpr uint64_t ipv4_last = uint64_t{8} << 56;
 
-  HOVER_INLINE static uint64_t ports(uint16_t phone, uint16_t service) { return phone | uint64_t{service} << 16; }
+  HOVER_INLINE static uint64_t ports(uint16_t client, uint16_t service) { return client | uint64_t{service} << 16; }
 };
 
 HOVER_INLINE FlowHash hash_flow(const FlowKey& key, const Flow& flow) {
-  if (flow.phone.is_ipv4())
-    return FlowWords::of_ipv4(flow.phone.tail >> 32, flow.phone_port, flow.service_port).hash(key, flow.called);
-  return FlowWords::of_ipv6(flow.phone, flow.phone_port, flow.service_port).hash(key, flow.called);
+  if (flow.client.is_ipv4())
+    return FlowWords::of_ipv4(flow.client.tail >> 32, flow.client_port, flow.service_port).hash(key, flow.called);
+  return FlowWords::of_ipv6(flow.client, flow.client_port, flow.service_port).hash(key, flow.called);
 }
 
 // Derives more well-spread bits from bits that are already unpredictable (the SplitMix64 step).

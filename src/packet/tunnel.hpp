@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// How a phone's packet travels inside the fleet: in UDP, either bare (GUE variant 1, to and from routers) or behind a
+// How a client's packet travels inside the fleet: in UDP, either bare (GUE variant 1, to and from routers) or behind a
 // label (GUE variant 0 with two private words, between balancers and gates).
 #pragma once
 
@@ -19,7 +19,7 @@ enum class Leg : uint8_t {
   detour,    // To a peer balancer, which passes it to the gate.
   bounce,    // Back from a gate that would not take it.
   fragment,  // To a peer balancer that is to decide: it gathers this packet's fragments, or is a deputy.
-  reply,     // From a gate to a balancer, which sends it on to the phone.
+  reply,     // From a gate to a balancer, which sends it on to the client.
 };
 
 // Why the balancer chose the backend.

@@ -45,14 +45,14 @@ class Rig {
     const Ipv4 source = input.PickValueInArray({router, backend, Ipv4{99}});
     Arrival arrival;
     const Verdict verdict = decide_datagram(view_, source, datagram.data(), std::to_address(datagram.end()), arrival);
-    require((verdict.reason == Drop::none) == (verdict.next_hop || verdict.errand != Errand::none));
+    require((verdict.reason == Drop::none) == (verdict.next_hop || verdict.slow_task != SlowTask::none));
     if (verdict.reason != Drop::none) return;
 
     require(source != Ipv4{99} && arrival.packet_at + arrival.packet.length <= datagram.size());
     require(!verdict.next_hop || verdict.next_hop == backend || verdict.next_hop == other_balancer);
     const ByteView packet = std::span(datagram).subspan(arrival.packet_at, arrival.packet.length);
-    if (verdict.errand != Errand::none)
-      machine_.handle_referral({verdict.errand, arrival, {packet.begin(), packet.end()}}, now_);
+    if (verdict.slow_task != SlowTask::none)
+      machine_.handle_referral({verdict.slow_task, arrival, {packet.begin(), packet.end()}}, now_);
   }
 
   Instant now_ = Instant{} + 1h;

@@ -29,18 +29,18 @@ T like(const T& sample, FuzzedDataProvider& input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   FuzzedDataProvider input(data, size);
   const std::vector<Ipv4> all = {{1}, {2}, {3}};
-  const Charter charter{{1, 1}, all, {}, 3};
-  const Copy copy{{charter.term, 1, 1, 1}, {{1}}};
-  const Record record{{charter.term, 2, 2, 1}, 1};
+  const TermRecord term_record{{1, 1}, all, {}, 3};
+  const Copy copy{{term_record.term, 1, 1, 1}, {{1}}};
+  const Record record{{term_record.term, 2, 2, 1}, 1};
   Bytes file;
-  append_entry(file, like(CopyEntry{charter, copy}, input), {});
+  append_entry(file, like(CopyEntry{term_record, copy}, input), {});
   SavedCopy saved = read_copy(fuzz::edited(file, input), {});
   saved.sure = !input.ConsumeBool();
 
   LastBytes contents;
   Replica replica({all.front(), all}, saved, contents);
   for (Instant now = Instant{} + 1s; now < Instant{} + 3s; now += 100ms) {
-    replica.handle_question(0, like(Question{charter.term, record.at, true}, input), now);
+    replica.handle_question(0, like(Question{term_record.term, record.at, true}, input), now);
     if (replica.can_propose()) replica.propose({2});
     const Replica::Work work = replica.poll(now, 0);
     if (work.write) replica.handle_written(!input.ConsumeBool(), now);

@@ -39,7 +39,7 @@ class Rig {
         offer_syn(input);
         break;
       case 3:
-        // An earlier phone of the 5-tuple may be heard again.
+        // An earlier client of the 5-tuple may be heard again.
         if (const size_t back = input.ConsumeIntegral<uint8_t>(); back < answers_.size()) last_sent_ = answers_[back];
         offer_inbound(build_segment(next_segment(input)));
         break;
@@ -91,13 +91,13 @@ class Rig {
   void pass(Duration time) {
     now_ += time;
     machine_->tick(now_);
-    if (machine_->begin_census(now_)) machine_->finish_census(host_.census(), now_);
+    if (machine_->begin_socket_dump(now_)) machine_->finish_socket_dump(host_.socket_dump(), now_);
     standing_ = machine_->take_standing().value_or(standing_);
     seals_ = machine_->take_seals().value_or(seals_);
     opened_ = machine_->take_opened(now_).value_or(opened_);
   }
 
-  // What the phone that was last sent anything might say next, or nearly.
+  // What the client that was last sent anything might say next, or nearly.
   Segment next_segment(FuzzedDataProvider& input) const {
     Segment segment = sample_segment(last_sent_.source.is_ipv4(), input.ConsumeIntegral<uint8_t>() ^ tcp::ack);
     segment.seq = last_sent_.ack + input.ConsumeIntegral<int8_t>() / 16;

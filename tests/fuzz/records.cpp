@@ -1,6 +1,6 @@
 // Any rows that pass for well formed make a tree that can be read, joined, signed, stored and loaded again.
-#include "fleet/set/holdings.hpp"
 #include "fleet/records/tombstones.hpp"
+#include "fleet/set/saved_state.hpp"
 #include "fuzz/input.hpp"
 #include "unit/requests.hpp"
 
@@ -29,9 +29,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   store.absorb(*theirs);
   fuzz::require(covers(store.records, *theirs));
 
-  const Bytes stored = store_holdings(view_of(store.copy(), default_name));
+  const Bytes stored = store_saved_state(view_of(store.copy(), default_name));
   const Bytes damaged = fuzz::edited(stored, input);
-  const Holdings loaded = load_holdings(damaged, keys);
+  const SavedState loaded = load_saved_state(damaged, keys);
   fuzz::require(loaded.copies.empty() ? damaged != stored
                                       : loaded.copies.front()->records.rows() == store.records.rows());
   return 0;

@@ -5,10 +5,10 @@
 #include <functional>
 
 #include "fleet/base/build_packet.hpp"
-#include "fleet/channel/channel.hpp"
-#include "fleet/fleet_config.hpp"
-#include "fleet/channel/message_body.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/channel/channel.hpp"
+#include "fleet/channel/message_body.hpp"
+#include "fleet/fleet_config.hpp"
 #include "fleet/upgrade/former_set.hpp"
 #include "fuzz/field_filler.hpp"
 #include "fuzz/input.hpp"
@@ -33,9 +33,9 @@ inline const NodeKeys keys{{7, 8}, {ControlKey{{9}}}, {verifying_key(signing)}};
 inline const SharedSet backend_set = sign_set({1, 1, {}, {{.address = backend, .changed_at = 1}}}, signing);
 
 inline Segment sample_segment(bool ipv4, uint8_t flags) {
-  const Address phone = *parse_address(ipv4 ? "198.51.100.7" : "2001:db8:1::7");
+  const Address client = *parse_address(ipv4 ? "198.51.100.7" : "2001:db8:1::7");
   const Bytes options = {tcp_option::window_scale, 3, 7, tcp_option::fast_open, 2};
-  return {phone, config.service.address_for({phone}), 50'000, 443, 1, 1, flags, 100, {{1, 1}}, options, Bytes(24)};
+  return {client, config.service.address_for({client}), 50'000, 443, 1, 1, flags, 100, {{1, 1}}, options, Bytes(24)};
 }
 
 inline Segment reversed(Segment segment) {

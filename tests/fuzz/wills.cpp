@@ -5,39 +5,40 @@
 namespace hover::fuzz {
 namespace {
 
-using testing::WillRig;
+using testing::ListRig;
 
 // Nonsense that names the sender's own boot, since any other would count as over.
-void send_nonsense(WillRig::Node& from, Ipv4 to, FuzzedDataProvider& input) {
+void send_nonsense(ListRig::Node& from, Ipv4 to, FuzzedDataProvider& input) {
   FieldFiller fill{[&](uint64_t most) { return input.ConsumeIntegralInRange<uint64_t>(0, most); },
                    [&] { return input.ConsumeIntegralInRange<size_t>(0, 8); }};
-  Wills wills;
+  ListUpdates wills;
   fill(0, wills);
   if (wills.will) {
     wills.will->life = from.host.tables().life;
-    for (Amendment& one : wills.will->amendments) one.line &= ~(Will::max_lines - 64);  // Small, or out of range.
+    for (Amendment& one : wills.will->amendments)
+      one.line &= ~(ConnectionList::max_lines - 64);  // Small, or out of range.
   }
   if (from.process) from.process->channel.send(to, wills);
 }
 
 void play(FuzzedDataProvider& input) {
-  WillRig rig;
+  ListRig rig;
   bool has_ended = false;
   for (int step = 0; step < 16 && input.remaining_bytes() > 0; ++step) {
-    WillRig::Node& node = rig.nodes[input.ConsumeIntegralInRange(0, 2)];
-    const auto phone = input.ConsumeIntegralInRange<uint32_t>(1, 3);
+    ListRig::Node& node = rig.nodes[input.ConsumeIntegralInRange(0, 2)];
+    const auto client = input.ConsumeIntegralInRange<uint32_t>(1, 3);
     switch (input.ConsumeIntegralInRange(0, 7)) {
       case 0:
-        rig.open(node, phone, input.ConsumeIntegral<uint8_t>());
+        rig.open(node, client, input.ConsumeIntegral<uint8_t>());
         break;
       case 1:
-        rig.close(node, phone);
+        rig.close(node, client);
         break;
       case 2:
-        send_nonsense(node, Ipv4{phone}, input);
+        send_nonsense(node, Ipv4{client}, input);
         break;
       case 3:
-        if (node.process) node.process->heir.take({WillRig::flow_of(phone), 0, 0, 0, input.ConsumeBool()});
+        if (node.process) node.process->heir.take({ListRig::flow_of(client), 0, 0, 0, input.ConsumeBool()});
         break;
       case 4:
         node.process.reset();

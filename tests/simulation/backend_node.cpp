@@ -4,7 +4,7 @@ namespace hover::sim {
 namespace {
 
 constexpr Duration kernel_tick_interval = 100ms;
-constexpr Duration longest_census = 200ms;
+constexpr Duration longest_socket_dump = 200ms;
 constexpr Duration longest_write = 100ms;
 
 }  // namespace
@@ -68,7 +68,7 @@ void BackendNode::tick_gate() {
   const uint64_t told = gate_->told_as_heir();
   const Instant next = gate_->tick(clock.now());
   if (gate_->told_as_heir() != told) world.tally["phones told by an heir"] += gate_->told_as_heir() - told;
-  if (gate_->begin_census(clock.now())) take_census();
+  if (gate_->begin_socket_dump(clock.now())) take_socket_dump();
   disk_.seals = gate_->take_seals().value_or(disk_.seals);
   if (auto opened = gate_->take_opened(clock.now())) {
     write_later([this, bytes = std::move(*opened)] { disk_.opened = bytes; });
@@ -78,12 +78,13 @@ void BackendNode::tick_gate() {
 }
 
 // The list is made some time after it is asked for, and read some time after that.
-void BackendNode::take_census() {
-  after(world.dice.spell(longest_census / 2), [this] {
-    after(world.dice.spell(longest_census / 2), [this, sockets = host_->kernel().list(host_->tables().tables->key)] {
-      gate_->finish_census(sockets, clock.now());
-      flush();
-    });
+void BackendNode::take_socket_dump() {
+  after(world.dice.spell(longest_socket_dump / 2), [this] {
+    after(world.dice.spell(longest_socket_dump / 2),
+          [this, sockets = host_->kernel().list(host_->tables().tables->key)] {
+            gate_->finish_socket_dump(sockets, clock.now());
+            flush();
+          });
   });
 }
 

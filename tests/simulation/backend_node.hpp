@@ -38,7 +38,7 @@ class BackendNode : public Process {
   [[nodiscard]] Queue queue_for(Port port, const Bytes& bytes) const override;
   void receive(Port port, Ipv4 source, Bytes& bytes) override;
   void tick_gate();
-  void take_census();
+  void take_socket_dump();
   void tick_kernel();
   void flush();
   void write_later(std::function<void()> write);

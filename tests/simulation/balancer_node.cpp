@@ -28,7 +28,7 @@ BuiltTable table_for(SignedSet set, Sabotage sabotage, bool has_pools) {
 
 void BalancerNode::begin(Disk disk) {
   const Plan& plan = world.plan;
-  if (disk != Disk::kept) on_disk_ = disk == Disk::old ? on_old_disk_ : Holdings();
+  if (disk != Disk::kept) on_disk_ = disk == Disk::old ? on_old_disk_ : SavedState();
   const TableLayout layout(plan.fleet);
   memory_.resize(layout.size() / sizeof(Line) + 1);
   std::memset(memory_.data(), 0, layout.size());
@@ -68,27 +68,28 @@ void BalancerNode::decide(Ipv4 source, const Bytes& datagram) {
   const Screen screen{SourceRanges(blocks_.words.empty() ? nullptr : blocks_.words.data())};
   Verdict verdict = decide_datagram(view_, source, datagram.data(), datagram.data() + datagram.size(), arrival, screen);
   if (verdict.reason == Drop::probe) return;
-  if (world.plan.sabotage == Sabotage::guessing && verdict.errand == Errand::reserved_lookup && !arrival.bounced) {
+  if (world.plan.sabotage == Sabotage::guessing && verdict.slow_task == SlowTask::reserved_lookup && !arrival.bounced) {
     const Verdict guess = place_syn(tables(), arrival);
-    verdict = {guess.next_hop, guess.label, verdict.errand};
+    verdict = {guess.next_hop, guess.label, verdict.slow_task};
   }
   world.time.trace("{} decides port {} seq {}: next hop {}, evidence {}, errand {}, drop {}", address(),
                    arrival.packet.source_port, arrival.packet.seq, verdict.next_hop,
-                   static_cast<int>(verdict.label.evidence), static_cast<int>(verdict.errand),
+                   static_cast<int>(verdict.label.evidence), static_cast<int>(verdict.slow_task),
                    drop_names[static_cast<int>(verdict.reason)]);
   if (verdict.reason != Drop::none) return;
 
   const ByteView packet = std::span(datagram).subspan(arrival.packet_at, arrival.packet.length);
-  if (verdict.errand == Errand::relay_reply)
+  if (verdict.slow_task == SlowTask::relay_reply)
     return world.network.send(address(), router_address, Port::data, {packet.begin(), packet.end()});
   if (verdict.next_hop) {
     Outbox outbox{&view_.tables()};
     outbox.send(with_detour(view_.tables(), verdict, arrival), packet);
     send(Port::data, std::move(outbox.packets));
   }
-  if (verdict.errand == Errand::none) return;
+  if (verdict.slow_task == SlowTask::none) return;
   after(
-      200us, [this, referral = Referral{verdict.errand, arrival, {packet.begin(), packet.end()}}] { refer(referral); },
+      200us,
+      [this, referral = Referral{verdict.slow_task, arrival, {packet.begin(), packet.end()}}] { refer(referral); },
       Queue::referrals);
 }
 
@@ -121,7 +122,7 @@ void BalancerNode::flush() {
   send(Port::data, balancer_->take_packets());
   for (Bytes& probe : balancer_->take_probes())
     world.network.send(address(), router_address, Port::data, std::move(probe));
-  if (const std::optional<Holdings> held = balancer_->take_to_store()) keep(*held);
+  if (const std::optional<SavedState> held = balancer_->take_to_store()) keep(*held);
   // The newest set may have come without its blocks.
   if (const SharedSet& whole = balancer_->whole_set(); world.plan.has_services && whole && whole != blocks_from_) {
     blocks_from_ = whole;
@@ -139,10 +140,10 @@ void BalancerNode::build(const SharedSet& set) {
   after(time, [this, set] { balancer_->handle_table(table_for(*set, world.plan.sabotage, world.plan.has_services)); });
 }
 
-void BalancerNode::keep(const Holdings& held) {
+void BalancerNode::keep(const SavedState& held) {
   after(50ms, [this, held] {
     on_disk_ = held;
-    if (on_old_disk_ == Holdings() || world.dice.chance(0.1)) on_old_disk_ = held;
+    if (on_old_disk_ == SavedState() || world.dice.chance(0.1)) on_old_disk_ = held;
   });
 }
 

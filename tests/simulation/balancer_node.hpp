@@ -35,7 +35,7 @@ class BalancerNode : public Process {
   void tick();
   void flush();
   void build(const SharedSet& set);
-  void keep(const Holdings& held);
+  void keep(const SavedState& held);
 
   std::vector<Line> memory_;  // Not a mapping: its page faults would stall every other thread.
   TableView view_;
@@ -44,8 +44,8 @@ class BalancerNode : public Process {
   std::pair<Version, uint32_t> newest_;
   RangeTable blocks_;
   SharedSet blocks_from_;
-  Holdings on_disk_;
-  Holdings on_old_disk_;
+  SavedState on_disk_;
+  SavedState on_old_disk_;
 };
 
 }  // namespace hover::sim

@@ -7,8 +7,9 @@ namespace {
 
 constexpr Duration settling_time = 2500ms;  // For a router to notice a death, or a balancer to find a detour.
 
-// For a gate to write down a new connection. If its notice is lost it waits for a census too, which may take 2.4 s.
-Duration recording_time(const Plan& plan) { return plan.notice_room < plan.phones ? 3s : 300ms; }
+// For a gate to write down a new connection. If its notice is lost it waits for a socket dump too, which may take 2.4
+// s.
+Duration recording_time(const Plan& plan) { return plan.notice_room < plan.clients ? 3s : 300ms; }
 
 // A call may need a second try to get past a lookup, and a third if it must first reset its 5-tuple's last user.
 constexpr int most_calm_tries = 3;
@@ -96,7 +97,7 @@ bool CallChecker::may_wait_for_a_place(const Call& call) const {
 bool CallChecker::is_calm_for(const Call& call) const {
   if (!services_.passes(call.flow) || may_wait_for_a_place(call) || time_.now() - settling_time < call.back_at)
     return false;
-  if (plan_.has_services && (!call.established() || call.flow.phone == Address::of(blockable_source)) &&
+  if (plan_.has_services && (!call.established() || call.flow.client == Address::of(blockable_source)) &&
       !(all_have_lasted(survey_.in_touch, plan_.backends) && all_have_lasted(survey_.in_touch, plan_.fleet.balancers)))
     return false;
   if (call.established() && !call.gone) {

@@ -9,11 +9,11 @@
 
 namespace hover::sim {
 
-// Names a call, that is one connection of one phone. Nothing in the simulation needs a phone's window, so every
-// segment from a phone carries its call's tag in that field. Zero is a segment of no call.
+// Names a call, that is one connection of one client. Nothing in the simulation needs a client's window, so every
+// segment from a client carries its call's tag in that field. Zero is a segment of no call.
 using Tag = uint16_t;
 
-// Holds the first and third promises. It is told what phones and kernels saw and where packets arrived, never what the
+// Holds the first and third promises. It is told what clients and kernels saw and where packets arrived, never what the
 // product believes. Any method may throw Violation.
 class CallChecker {
  public:
@@ -24,7 +24,7 @@ class CallChecker {
               const ServiceChecker& services, Tally& tally)
       : time_(time), plan_(plan), survey_(survey), changes_(changes), services_(services), tally_(tally) {}
 
-  // From phones.
+  // From clients.
   [[nodiscard]] Tag dialled(const Flow& flow);
   void connected(Tag tag, uint32_t server_isn);
   void progressed(Tag tag) { calls_[tag].calm_tries = 0; }
@@ -62,7 +62,7 @@ class CallChecker {
   void take_back(Ipv4 backend) { given_up_.at(number_of(backend)) = leaving_.at(number_of(backend)) = false; }
 
   [[nodiscard]] Ipv4 backend_of(Tag tag) const { return calls_[tag].backend; }
-  // Whether the call must not fail. That begins when its phone takes a SYN-ACK.
+  // Whether the call must not fail. That begins when its client takes a SYN-ACK.
   [[nodiscard]] bool promised(Tag tag) const;
   // Whether its connection is gone, and the fleet has what it takes to prove that.
   [[nodiscard]] bool is_owed_reset(Tag tag) const;
@@ -74,7 +74,7 @@ class CallChecker {
     std::map<uint32_t, Ipv4> answered_by;  // Every SYN-ACK.
     std::map<uint32_t, Ipv4> answers;      // Those that their backends must still honour.
     std::set<uint32_t> forsaken;           // Those of a backend that was given up. Its return may be too late for them.
-    std::optional<uint32_t> server_isn;    // Of the SYN-ACK that the phone took.
+    std::optional<uint32_t> server_isn;    // Of the SYN-ACK that the client took.
     Ipv4 backend;                          // The one that accepted it.
     Instant accepted_at;
     Instant back_at = Instant::min();  // Its socket is being moved until then.

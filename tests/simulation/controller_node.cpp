@@ -94,10 +94,11 @@ void ControllerNode::serve_replica() {
   Replica::Work work = replica().poll(clock.now(), unix_ms_at_zero_ + world.time.now().time_since_epoch() / 1ms);
   if (work.write) write(std::move(*work.write));
   if (work.launch) {
-    const replication::Charter& charter = work.launch->charter;
-    world.time.trace("{} starts etcd in term {}, of {}", address(), charter.term.generation, charter.members.size());
-    if (store_.clusters.try_emplace(charter.term).second) ++world.tally["clusters of etcd founded"];
-    store_.members[address()] = {charter, world.time.now() + world.dice.between(100ms, 600ms)};
+    const replication::TermRecord& term_record = work.launch->term_record;
+    world.time.trace("{} starts etcd in term {}, of {}", address(), term_record.term.generation,
+                     term_record.members.size());
+    if (store_.clusters.try_emplace(term_record.term).second) ++world.tally["clusters of etcd founded"];
+    store_.members[address()] = {term_record, world.time.now() + world.dice.between(100ms, 600ms)};
   }
   if (work.call) {
     using Reply = replication::SequencerReply;

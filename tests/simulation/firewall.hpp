@@ -5,7 +5,7 @@
 namespace hover::sim {
 
 // A backend's stateful firewall, between the gate's programs and TCP. It picks up no connection in mid-stream. So a
-// phone's segment passes only if the firewall has seen a handshake on its 5-tuple, and the segment's numbers fit that.
+// client's segment passes only if the firewall has seen a handshake on its 5-tuple, and the segment's numbers fit that.
 // All that the host sends passes. Entries never expire.
 class Firewall {
  public:
@@ -16,7 +16,7 @@ class Firewall {
       return true;
     }
     if (!entry.sent || !entry.sent->fit(packet)) return false;
-    advance(entry.sent->by_phone, packet);
+    advance(entry.sent->by_client, packet);
     return true;
   }
 
@@ -32,12 +32,12 @@ class Firewall {
  private:
   // How far each end has been seen to send.
   struct Ends {
-    uint32_t by_phone;
+    uint32_t by_client;
     uint32_t by_host;
 
     [[nodiscard]] bool fit(const Packet& packet) const {
       constexpr uint32_t window = TcpSocket::receive_window;
-      return between(by_phone - window, packet.seq, by_phone + window) &&
+      return between(by_client - window, packet.seq, by_client + window) &&
              (!packet.has(tcp::ack) || between(by_host - window, packet.ack, by_host));
     }
   };

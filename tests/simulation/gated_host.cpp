@@ -72,7 +72,7 @@ bool GatedHost::answer_knock(Ipv4 source, const Bytes& datagram) {
   return answer.has_value();
 }
 
-// The server took the trial's first phones itself, as one does before a gate is put under it.
+// The server took the trial's first clients itself, as one does before a gate is put under it.
 bool GatedHost::passes_by_gate(const Incoming& in) {
   return world_.time.now() < world_.gates_answer_from && in.opens() && kernel_.listener == Listener::ready &&
          clock_ms() < gate_.tables->answers_until_ms.get();
@@ -92,7 +92,7 @@ void GatedHost::act(Ipv4 source, Admission& admission, const Splice* splice) {
       return world_.network.send(address_, source, Port::data, std::move(admission.bytes));
     case Act::deliver: {
       Incoming segment(admission.bytes);
-      if (judgement.replaced && segment.opens()) segment.window = 0;  // No phone hears the answer, so it has no tag.
+      if (judgement.replaced && segment.opens()) segment.window = 0;  // No client hears the answer, so it has no tag.
       if (passes_firewall(segment)) kernel_.receive(segment, splice);
       return;
     }
@@ -150,7 +150,7 @@ void GatedHost::pass_outbound(Bytes packet, SocketView sender) {
   if (departure.reason == Drop::none) send(std::move(packet), sender.recovery.timeouts);
 }
 
-void GatedHost::send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) {
+void GatedHost::send_to_client(const Address& service, const Flow& flow, const BareSegment& segment) {
   const bool resets = (segment.flags & tcp::rst) != 0;
   if (resets && world_.plan.sabotage == Sabotage::no_orphans) return;
   ++world_.tally[resets ? "resets of orphans" : "SYN-ACKs repeated"];
@@ -172,7 +172,7 @@ void GatedHost::send(Bytes packet, uint32_t timeouts) {
 void GatedHost::notify(const Notice& notice) {
   if (notice.kind == Notice::Kind::none) return;
   if (notices_.size() < world_.plan.notice_room) return notices_.push_back(notice);
-  world_.time.trace("{} loses a notice about port {}", address_, notice.flow.phone_port);
+  world_.time.trace("{} loses a notice about port {}", address_, notice.flow.client_port);
   ++world_.tally["notices lost"];
   if (notice.kind != Notice::Kind::answered) gate_.tables->lost_notice.set(1);
 }

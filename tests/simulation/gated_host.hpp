@@ -31,7 +31,7 @@ class GatedHost : public PromptHost, public std::enable_shared_from_this<GatedHo
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] std::vector<Notice> take_notices() override { return std::exchange(notices_, {}); }
   bool destroy_socket(const Address& /*service*/, const Flow& flow) override { return kernel_.destroy_socket(flow); }
-  void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override;
+  void send_to_client(const Address& service, const Flow& flow, const BareSegment& segment) override;
   [[nodiscard]] uint64_t replies_sent() override { return replies_; }
   void send_reply_probe(const Segment& probe) override { send(build_segment(probe)); }
   // A full queue is one that the server has stopped taking from.

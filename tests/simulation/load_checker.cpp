@@ -51,7 +51,7 @@ void LoadChecker::count_question(Ipv4 gate, const Lookup& lookup) {
   const int asks = ++asks_[{lookups_.at(lookup.serial), gate}];
   if (asks == most_asks) ++tally_["gates that a lookup asked three times"];
   if (asks > most_asks) {
-    throw Violation(Violation::budget, "{} asked {} about port {} {} times", balancer_, gate, lookup.flow.phone_port,
+    throw Violation(Violation::budget, "{} asked {} about port {} {} times", balancer_, gate, lookup.flow.client_port,
                     asks);
   }
 }

@@ -2,8 +2,8 @@
 
 #include <string_view>
 
-#include "fleet/channel/channel.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/channel/channel.hpp"
 
 namespace hover::sim {
 

@@ -26,7 +26,7 @@ class Operator {
   // Asks again for each drain or removal that a recovery has taken in late. Until then those reset nothing.
   void repeat_held_drains();
 
-  // Ends each block, cap and removal of a service, so that every phone can be served.
+  // Ends each block, cap and removal of a service, so that every client can be served.
   void clear_the_way();
 
   [[nodiscard]] bool is_idle() const { return under_way_ == 0 && !is_applying_; }

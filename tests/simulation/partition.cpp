@@ -23,7 +23,7 @@ class Partition {
     std::ranges::copy_if(gates_, std::back_inserter(owed), [&](Ipv4 gate) { return is_owed(gate); });
     for (Duration passed{}; passed < cut_time; passed += step) {
       world_.time.run_for(step);
-      for (const Phone& phone : fleet_.router.phones()) check(phone, owed);
+      for (const Client& client : fleet_.router.clients()) check(client, owed);
     }
     for (const auto& [from, to] : cuts_) network_.heal(from, to);
     fleet_.survey();
@@ -103,20 +103,20 @@ class Partition {
     return owed;
   }
 
-  // A balancer with no grounds to yield may lose a phone's packets. The wait counts from when the router last sent the
-  // phone to such a one. A phone that no backend has accepted yet may be meant for any.
-  void check(const Phone& phone, const std::vector<Ipv4>& owed) {
-    const Ipv4 balancer = fleet_.router.next_hop(phone.flow());
-    const Ipv4 backend = world_.calls.backend_of(phone.tag());
-    const bool is_held = backend && world_.calls.promised(phone.tag());
+  // A balancer with no grounds to yield may lose a client's packets. The wait counts from when the router last sent the
+  // client to such a one. A client that no backend has accepted yet may be meant for any.
+  void check(const Client& client, const std::vector<Ipv4>& owed) {
+    const Ipv4 balancer = fleet_.router.next_hop(client.flow());
+    const Ipv4 backend = world_.calls.backend_of(client.tag());
+    const bool is_held = backend && world_.calls.promised(client.tag());
     const auto is_out_of_reach = [&](Ipv4 gate) {
       return (!is_held || gate == backend) && std::ranges::count(owed, gate) == 0 &&
              !(balancer && is_routed(balancer) && has_way(balancer, gate));
     };
-    Instant& excused_at = excused_at_[phone.tag()];
+    Instant& excused_at = excused_at_[client.tag()];
     if (std::ranges::any_of(gates_, is_out_of_reach)) excused_at = world_.time.now();
-    if (std::min(phone.waited(), world_.time.now() - excused_at) > longest_wait)
-      throw Violation(1, "call {} has waited over 10 s", phone.tag());
+    if (std::min(client.waited(), world_.time.now() - excused_at) > longest_wait)
+      throw Violation(1, "call {} has waited over 10 s", client.tag());
   }
 
   static constexpr uint64_t both_ways = 2;

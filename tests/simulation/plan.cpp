@@ -1,7 +1,7 @@
 #include "simulation/plan.hpp"
 
-#include "fleet/messages/messages.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/messages/messages.hpp"
 
 namespace hover::sim {
 namespace {
@@ -58,7 +58,7 @@ Plan::Plan(const Settings& settings, Dice& dice)
     change_gap = 2s;
   }
 
-  phones = dice.between(16, 40);
+  clients = dice.between(16, 40);
   gate_rows = dice.one_of({1, 64});
   notice_room = dice.one_of({2, 4096});
   socket_room = dice.one_of({32, 256});
@@ -89,7 +89,7 @@ Plan::Plan(const Settings& settings, Dice& dice)
   if (!partition && !sick_paths) return;
   balances = false;
   least_round = {};
-  changes_settings = false;  // Or some phones would dial a port that nobody has opened.
+  changes_settings = false;  // Or some clients would dial a port that nobody has opened.
   longest_silence = 4s;
 }
 

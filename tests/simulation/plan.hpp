@@ -104,7 +104,7 @@ struct Plan {
   std::vector<Trouble> troubles;
   Duration least_round;  // Of a balancer's polls: none, that of 48 balancers, or that of 256.
 
-  uint32_t phones;
+  uint32_t clients;
   uint32_t gate_rows;  // With one, the SYN cache overflows at twelve handshakes.
   size_t notice_room;  // Further notices are lost until the gate's process reads these.
   size_t socket_room;  // Datagrams.

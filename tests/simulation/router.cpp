@@ -7,7 +7,7 @@ namespace hover::sim {
 namespace {
 
 constexpr Duration hold_time = 300ms;
-constexpr uint16_t first_phone_port = 10'000;
+constexpr uint16_t first_client_port = 10'000;
 
 // Cuts an IPv4 packet in two, after its TCP header's first sixteen bytes.
 std::array<Bytes, 2> fragments_of(const Bytes& packet, uint16_t identification) {
@@ -28,9 +28,9 @@ std::array<Bytes, 2> fragments_of(const Bytes& packet, uint16_t identification) 
 
 Router::Router(World& shared)
     : Process(shared, router_address), channel_(router_address, shared.plan.keys.control, shared.dice.next()) {
-  while (phones_.size() < world.plan.phones) {
-    phones_.emplace_back(world, first_phone_port + phones_.size() * Phone::ports_each,
-                         [this](const Segment& segment) { carry_in(segment); });
+  while (clients_.size() < world.plan.clients) {
+    clients_.emplace_back(world, first_client_port + clients_.size() * Client::ports_each,
+                          [this](const Segment& segment) { carry_in(segment); });
   }
 }
 
@@ -52,14 +52,14 @@ void Router::receive(Port port, Ipv4 source, Bytes& bytes) {
   }
   const Incoming reply(bytes);
   if (is_reply_probe(reply)) return spread(reply.inbound_flow(), std::move(bytes));
-  const uint16_t phone_port = reply.destination_port;
-  if (phone_port < first_phone_port) return;
-  Phone& phone = phones_.at((phone_port - first_phone_port) / Phone::ports_each);
-  cross_internet(phone_port, [&phone, packet = std::move(bytes)] { phone.receive(packet); });
+  const uint16_t client_port = reply.destination_port;
+  if (client_port < first_client_port) return;
+  Client& client = clients_.at((client_port - first_client_port) / Client::ports_each);
+  cross_internet(client_port, [&client, packet = std::move(bytes)] { client.receive(packet); });
 }
 
-void Router::cross_internet(uint16_t phone_port, const Action& arrive) {
-  const Duration latency = 1ms + remix(phone_port) % 60 * 1ms;
+void Router::cross_internet(uint16_t client_port, const Action& arrive) {
+  const Duration latency = 1ms + remix(client_port) % 60 * 1ms;
   world.internet.carry(world.dice, [&](Duration delay) { world.time.after(latency + delay, arrive); });
 }
 
@@ -68,13 +68,13 @@ void Router::carry_in(const Segment& segment) {
   const Bytes packet = build_segment(segment);
   if (world.time.tracing()) world.trace_packet("phone sends", {}, Incoming(packet));
   if (!segment.source.is_ipv4() || !world.dice.chance(0.01)) {
-    return cross_internet(flow.phone_port, [this, flow, packet] { spread(flow, packet); });
+    return cross_internet(flow.client_port, [this, flow, packet] { spread(flow, packet); });
   }
   ++world.tally["packets sent in fragments"];
   Flow hashed = flow;
   for (const Bytes& piece : fragments_of(packet, ++identification_)) {
-    cross_internet(flow.phone_port, [this, hashed, piece] { spread(hashed, piece); });
-    hashed = {flow.phone};  // Only the first has the ports.
+    cross_internet(flow.client_port, [this, hashed, piece] { spread(hashed, piece); });
+    hashed = {flow.client};  // Only the first has the ports.
   }
 }
 
@@ -82,7 +82,7 @@ void Router::forge(uint8_t flags) {
   Dice& dice = world.dice;
   Segment fake{.source = *parse_address("203.0.113.9"),
                .destination = world.plan.fleet.service.ipv4,
-               .source_port = static_cast<uint16_t>(dice.between(1, first_phone_port - 1)),
+               .source_port = static_cast<uint16_t>(dice.between(1, first_client_port - 1)),
                .destination_port = world.plan.fleet.service.ports[0],
                .seq = static_cast<uint32_t>(dice.next()),
                .ack = static_cast<uint32_t>(dice.next()),

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "simulation/phone.hpp"
+#include "simulation/client.hpp"
 #include "simulation/process.hpp"
 
 namespace hover::sim {
@@ -16,7 +16,7 @@ class Router : public Process {
   // Sends a fake SYN, ACK or RST.
   void forge(uint8_t flags);
 
-  [[nodiscard]] std::deque<Phone>& phones() { return phones_; }
+  [[nodiscard]] std::deque<Client>& clients() { return clients_; }
   [[nodiscard]] std::vector<Ipv4> members() const;
   // None if no balancer is ready.
   [[nodiscard]] Ipv4 next_hop(const Flow& flow) const;
@@ -24,15 +24,15 @@ class Router : public Process {
  private:
   void begin(Disk /*disk*/) override {}
   void receive(Port port, Ipv4 source, Bytes& bytes) override;
-  void cross_internet(uint16_t phone_port, const Action& arrive);
+  void cross_internet(uint16_t client_port, const Action& arrive);
   void carry_in(const Segment& segment);
   void spread(const Flow& flow, Bytes packet);
 
   Channel channel_;
   FlowKey key_;
-  uint16_t identification_ = 0;  // The phones share an address, so their fragments must not share one.
+  uint16_t identification_ = 0;  // The clients share an address, so their fragments must not share one.
   std::map<Ipv4, Instant> ready_until_;
-  std::deque<Phone> phones_;
+  std::deque<Client> clients_;
 };
 
 }  // namespace hover::sim

@@ -103,14 +103,14 @@ void ServerKernel::move_sockets() {
     const auto found = next++;
     if (world_.changes.may_close_all(address_)) world_.calls.release(found->second.tag);
     if (now < found->second.back_at) continue;
-    world_.time.trace("{} restores the socket of port {}", address_, found->first.phone_port);
+    world_.time.trace("{} restores the socket of port {}", address_, found->first.client_port);
     sockets_.insert(away_.extract(found));
   }
   if (sockets_.empty() || !world_.dice.chance(0.02)) return;
   const auto found = std::next(sockets_.begin(), static_cast<ptrdiff_t>(world_.dice.below(sockets_.size())));
   Entry& entry = found->second;
   if (!entry.whole || entry.socket.view().may_end) return;
-  world_.time.trace("{} moves the socket of port {}", address_, found->first.phone_port);
+  world_.time.trace("{} moves the socket of port {}", address_, found->first.client_port);
   ++world_.tally["sockets moved"];
   const Duration away_for = world_.dice.spell(4s);
   entry.back_at = now + away_for;
@@ -187,13 +187,13 @@ SocketView ServerKernel::view(const Flow& flow) const {
   return view;
 }
 
-Census ServerKernel::list(const FlowKey& key) const {
-  std::vector<Sighting> sightings;
-  sightings.reserve(sockets_.size());
-  for (const auto& [flow, entry] : sockets_) sightings.push_back({flow, entry.socket.state() != State::time_wait});
-  Census census(std::move(sightings));
-  for (const auto& [flow, entry] : away_) census.moving.push_back(hash_flow(key, flow).bits);
-  return census;
+SocketDump ServerKernel::list(const FlowKey& key) const {
+  std::vector<SocketEntry> socket_entries;
+  socket_entries.reserve(sockets_.size());
+  for (const auto& [flow, entry] : sockets_) socket_entries.push_back({flow, entry.socket.state() != State::time_wait});
+  SocketDump socket_dump(std::move(socket_entries));
+  for (const auto& [flow, entry] : away_) socket_dump.moving.push_back(hash_flow(key, flow).bits);
+  return socket_dump;
 }
 
 bool ServerKernel::holds_connections() const {
@@ -203,7 +203,7 @@ bool ServerKernel::holds_connections() const {
 bool ServerKernel::destroy_socket(const Flow& flow) {
   const auto found = sockets_.find(flow);
   if (found == sockets_.end()) return false;
-  world_.time.trace("{} destroys the socket of port {}", address_, flow.phone_port);
+  world_.time.trace("{} destroys the socket of port {}", address_, flow.client_port);
   ++world_.tally[world_.services.may_be_closing(flow) ? "connections closed by a service's removal"
                                                       : world_.changes.closed_by_gate(address_)];
   world_.calls.aborted(found->second.tag);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gate/claims/census.hpp"
+#include "gate/claims/socket_dump.hpp"
 #include "gate/host.hpp"
 #include "packet/gate/tcp/splice.hpp"
 #include "simulation/tcp_socket.hpp"
@@ -16,7 +16,7 @@ class ServerKernel {
 
   ServerKernel(World& world, Ipv4 address, const Clock& clock, Device device);
 
-  // `splice` is the flow's, if it has one. The checker is told of connections in their phones' numbers.
+  // `splice` is the flow's, if it has one. The checker is told of connections in their clients' numbers.
   void receive(const Incoming& in, const Splice* splice = nullptr);
   // Makes a socket from a handshake's last ACK, as bpf_sk_assign_tcp_reqsk() has Linux do.
   void open(const Incoming& in, const Terms& terms);
@@ -24,7 +24,7 @@ class ServerKernel {
   void tick();
 
   [[nodiscard]] SocketView view(const Flow& flow) const;
-  [[nodiscard]] Census list(const FlowKey& key) const;
+  [[nodiscard]] SocketDump list(const FlowKey& key) const;
   [[nodiscard]] bool holds_connections() const;
   bool destroy_socket(const Flow& flow);
 

@@ -73,7 +73,7 @@ bool ServiceChecker::may_be_gone(const Flow& flow) const {
 }
 
 bool ServiceChecker::passes(const Flow& flow) const {
-  return flow.phone != Address::of(blockable_source) || !is_blocked.any_since(lately(), std::identity());
+  return flow.client != Address::of(blockable_source) || !is_blocked.any_since(lately(), std::identity());
 }
 
 bool ServiceChecker::has_no_cap(Ipv4 backend) const {

@@ -81,9 +81,9 @@ class FlawedFabric {
   void watch_for(Duration time) {
     for (Duration passed{}; passed < time; passed += step) {
       world_.time.run_for(step);
-      for (const Phone& phone : fleet_.router.phones()) {
-        longest_[phone.tag()] = std::max(longest_[phone.tag()], phone.waited());
-        if (phone.waited() > longest_wait) throw Violation(1, "call {} has waited over 10 s", phone.tag());
+      for (const Client& client : fleet_.router.clients()) {
+        longest_[client.tag()] = std::max(longest_[client.tag()], client.waited());
+        if (client.waited() > longest_wait) throw Violation(1, "call {} has waited over 10 s", client.tag());
       }
     }
   }

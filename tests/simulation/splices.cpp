@@ -47,10 +47,10 @@ void Splices::challenge_syn(const SocketView& socket, FlowHash hash, uint64_t no
   }
   judgement.replace(
       hover::Action::answer,
-      {.seq = socket.send_unacked - 1, .ack = socket.receive_next, .window = 1, .flags = tcp::ack, .to_phone = true});
+      {.seq = socket.send_unacked - 1, .ack = socket.receive_next, .window = 1, .flags = tcp::ack, .to_client = true});
 }
 
-// No simulated phone scales its window, so windows need no rewriting in either direction.
+// No simulated client scales its window, so windows need no rewriting in either direction.
 void Splices::translate_inbound(const Splice& splice, const SocketView& socket, Admission& admission, uint64_t now_ms) {
   const Packet& packet = admission.in.packet;
   if (!packet.has(tcp::ack)) return;
@@ -75,9 +75,9 @@ bool Splices::translate_outbound(Bytes& bytes, SocketView& sender, uint64_t now_
   if (!is_open && ((recent != nullptr && !recent->is_answered()) || (packet.has(tcp::rst) && is_opening))) return false;
   const Splice* splice = is_open ? follow(hash, sender) : recent;
   if (splice == nullptr) return true;
-  rewrite_word(bytes, packet, packet.transport_at + 4, splice->seq_for_phone(packet.seq));
+  rewrite_word(bytes, packet, packet.transport_at + 4, splice->seq_for_client(packet.seq));
   if (packet.timestamp_at != 0)
-    rewrite_word(bytes, packet, packet.timestamp_at, splice->clock_for_phone(packet.timestamp));
+    rewrite_word(bytes, packet, packet.timestamp_at, splice->clock_for_client(packet.timestamp));
   return true;
 }
 

@@ -5,17 +5,19 @@
 namespace hover::sim {
 
 bool Store::has_leader(const World& world, Ipv4 from) const {
-  const replication::Charter& charter = members.at(from).charter;
+  const replication::TermRecord& term_record = members.at(from).term_record;
   const auto works = [&](Ipv4 one) {
     const Member& member = members.at(one);
-    return controllers.at(one)->runs() && member.charter.term == charter.term && world.time.now() >= member.ready_at;
+    return controllers.at(one)->runs() && member.term_record.term == term_record.term &&
+           world.time.now() >= member.ready_at;
   };
   const auto are_linked = [&](Ipv4 one, Ipv4 other) {
     return works(one) && works(other) && world.network.joins(one, other);
   };
-  return std::ranges::any_of(charter.members, [&](Ipv4 leader) {
-    const size_t votes = std::ranges::count_if(charter.members, [&](Ipv4 voter) { return are_linked(leader, voter); });
-    return are_linked(from, leader) && votes >= replication::majority_of(charter.members.size());
+  return std::ranges::any_of(term_record.members, [&](Ipv4 leader) {
+    const size_t votes =
+        std::ranges::count_if(term_record.members, [&](Ipv4 voter) { return are_linked(leader, voter); });
+    return are_linked(from, leader) && votes >= replication::majority_of(term_record.members.size());
   });
 }
 

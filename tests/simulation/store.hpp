@@ -12,7 +12,7 @@ class ControllerNode;
 // `store_address` stands for the health of its own member.
 struct Store {
   struct Member {
-    replication::Charter charter;
+    replication::TermRecord term_record;
     Instant ready_at;
   };
 

@@ -37,7 +37,7 @@ Segment reset_for(const Incoming& in) {
 }
 
 TcpSocket::TcpSocket(Setup setup, Instant now)
-    : setup_(std::move(setup)), state_(State::syn_sent), is_phone_(true), first_timestamp_(timestamp(now)) {
+    : setup_(std::move(setup)), state_(State::syn_sent), is_client_(true), first_timestamp_(timestamp(now)) {
   emit_from(isn(), now);
   arm(now);
 }
@@ -136,7 +136,7 @@ void TcpSocket::take_ack(uint32_t ack, Instant now) {
 
 void TcpSocket::take_data(const Incoming& in, Instant now) {
   for (uint32_t i = 0; i < in.payload.size(); ++i) {
-    if (in.payload[i] != stream_byte(is_phone_ ? ~isn() : peer_isn_, in.seq + i - peer_isn_))
+    if (in.payload[i] != stream_byte(is_client_ ? ~isn() : peer_isn_, in.seq + i - peer_isn_))
       return end(Ending::wrong_bytes);
   }
   const uint32_t data_end = in.seq + in.payload_size();
@@ -238,7 +238,8 @@ uint32_t TcpSocket::emit_from(uint32_t seq, Instant now) {
   const bool last = closing_ && size == 0;
   Segment& segment = emit(last ? tcp::ack | tcp::fin : tcp::ack, seq, now);
   segment.payload.resize(size);
-  for (uint32_t i = 0; i < size; ++i) segment.payload[i] = stream_byte(is_phone_ ? isn() : ~peer_isn_, seq + i - isn());
+  for (uint32_t i = 0; i < size; ++i)
+    segment.payload[i] = stream_byte(is_client_ ? isn() : ~peer_isn_, seq + i - isn());
   return seq + size + (last ? 1 : 0);
 }
 

@@ -20,7 +20,7 @@ struct Incoming : Packet {
 
 struct FlowOrder {
   static auto key(const Flow& flow) {
-    return std::tuple(flow.phone_port, flow.service_port, flow.phone.head, flow.phone.tail, flow.called);
+    return std::tuple(flow.client_port, flow.service_port, flow.client.head, flow.client.tail, flow.called);
   }
   bool operator()(const Flow& left, const Flow& right) const { return key(left) < key(right); }
 };
@@ -30,7 +30,7 @@ struct FlowOrder {
 
 // One end of a connection, by Linux's rules: retransmission, PAWS (RFC 7323), and challenge ACKs for SYNs and inexact
 // RSTs (RFC 5961). It has no congestion control, and backs off to 3.2 s and not 120, so that trials end soon.
-// Each byte of a stream is a function of its place and the phone's first number, so the receiver can check it.
+// Each byte of a stream is a function of its place and the client's first number, so the receiver can check it.
 //
 // After any call, send take_outgoing(). Call tick() at due().
 class TcpSocket {
@@ -101,7 +101,7 @@ class TcpSocket {
 
   Setup setup_;
   State state_;
-  bool is_phone_ = false;
+  bool is_client_ = false;
   Ending ending_ = Ending::none;
   uint32_t first_timestamp_;
   uint32_t acked_ = setup_.isn;

@@ -19,7 +19,8 @@ class Trial {
   void run() {
     await_rest();
     if (world_.plan.gates_come_late) world_.gates_answer_from = world_.time.now() + 1s;
-    for (Phone& phone : fleet_.router.phones()) world_.time.after(world_.dice.spell(2s), [&phone] { phone.dial(); });
+    for (Client& client : fleet_.router.clients())
+      world_.time.after(world_.dice.spell(2s), [&client] { client.dial(); });
     old_store_ = fleet_.store.records;
     for (const ControllerNode& node : fleet_.controllers) old_disks_.push_back(node.disk.file);
     if (world_.plan.partition) {
@@ -44,7 +45,7 @@ class Trial {
       staff_.clear_the_way();
       await_rest();
     }
-    hear_every_phone();
+    hear_every_client();
     await_overdue_drains();
     // A backend that was full keeps its low weight until the next weights by load are in force.
     if (needs_load_weights(*fleet_.controllers.front().controller().set()))
@@ -97,15 +98,15 @@ class Trial {
     await_rest();
   }
 
-  void hear_every_phone() {
-    for (Phone& phone : fleet_.router.phones()) phone.say_goodbye();
+  void hear_every_client() {
+    for (Client& client : fleet_.router.clients()) client.say_goodbye();
     await(120s, [&]() -> std::optional<Violation> {
-      for (const Phone& phone : fleet_.router.phones()) {
-        if (!phone.is_done() && world_.calls.promised(phone.tag())) {
-          return Violation(1, "call {} fails the final check", phone.tag());
+      for (const Client& client : fleet_.router.clients()) {
+        if (!client.is_done() && world_.calls.promised(client.tag())) {
+          return Violation(1, "call {} fails the final check", client.tag());
         }
-        if (phone.is_retrying() && world_.calls.is_owed_reset(phone.tag())) {
-          return Violation(Violation::liveness, "call {} is never told that it is gone", phone.tag());
+        if (client.is_retrying() && world_.calls.is_owed_reset(client.tag())) {
+          return Violation(Violation::liveness, "call {} is never told that it is gone", client.tag());
         }
       }
       return std::nullopt;

@@ -12,7 +12,7 @@ struct Result {
   Tally tally;
 };
 
-// Starts a fleet, runs phones, changes and faults through it, stops the faults, and sees it converge.
+// Starts a fleet, runs clients, changes and faults through it, stops the faults, and sees it converge.
 [[nodiscard]] Result run_trial(uint64_t seed, const Settings& settings);
 
 }  // namespace hover::sim

@@ -22,7 +22,7 @@ struct World {
   const Plan plan;
   Timeline time;
   Network network{time, dice};
-  Weather internet;  // Between the phones and the router.
+  Weather internet;  // Between the clients and the router.
   Instant gates_answer_from;
   Survey survey;
   Tally tally;

@@ -106,7 +106,7 @@ inline Drop read_inbound(const GateView& gate, ByteView datagram, Label& label, 
   }
 
   notice = {flow, in.syn, judgement.notice};
-  if (notice.kind == Notice::Kind::opened) notice.syn.isn = judgement.phone_isn;
+  if (notice.kind == Notice::Kind::opened) notice.syn.isn = judgement.client_isn;
   if (judgement.replaced) {
     bytes = bytes_of(packet.destination, flow, judgement.segment);
   } else {
@@ -144,11 +144,11 @@ class GateMemory {
   explicit GateMemory(GateLayout layout)
       : layout_(layout),
         lines_(layout.size() / sizeof(Line)),
-        room_(WaitingRoom::size_for(layout.rows) / sizeof(Line) + 1),
+        room_(RetryQueue::size_for(layout.rows) / sizeof(Line) + 1),
         overflow_(Overflow::size_for(layout.rows) / sizeof(Line)) {}
 
   [[nodiscard]] GateView view() {
-    return {reinterpret_cast<GateTables*>(lines_.data()), layout_, reinterpret_cast<WaitingRoom*>(room_.data()),
+    return {reinterpret_cast<GateTables*>(lines_.data()), layout_, reinterpret_cast<RetryQueue*>(room_.data()),
             services_.data(), reinterpret_cast<Overflow*>(overflow_.data())};
   }
 

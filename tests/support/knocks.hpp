@@ -18,7 +18,7 @@ inline std::optional<Bytes> answer_knock(const GateView& gate, Host& host, Ipv4 
   std::memcpy(&knock, datagram.data(), sizeof knock);
   if (!knock.is_one()) return std::nullopt;
   const SocketKnock::Passes passes = knock.passes(tables.key, balancer, tables.self);
-  const Flow flow{knock.phone, knock.phone_port, knock.service_port, called_at(tables.service, knock.service)};
+  const Flow flow{knock.client, knock.client_port, knock.service_port, called_at(tables.service, knock.service)};
   if (knock.pass != passes.question) return std::nullopt;
   const SocketView socket = host.socket(knock.service, flow);
   if (socket.state != SocketState::open || !socket.owns({Proof::seq_and_ack, knock.seq, knock.ack}))

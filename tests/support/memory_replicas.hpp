@@ -49,7 +49,7 @@ class MemoryReplicas {
   struct Host {
     Replica* replica = nullptr;
     MemoryDisk disk;
-    Charter etcd;  // Of the member that runs, if any.
+    TermRecord etcd;  // Of the member that runs, if any.
     bool cut_off = false;
     Ipv4 cut_from;  // One host that it cannot reach, nor be reached by.
     bool disk_fails = false;
@@ -103,7 +103,7 @@ class MemoryReplicas {
       host.bytes_written += work.write->bytes.size();
       host.replica->handle_written(!host.disk_fails, now);
     }
-    if (work.launch) host.etcd = work.launch->charter;
+    if (work.launch) host.etcd = work.launch->term_record;
     if (host.etcd_fails) host.replica->handle_exit(std::exchange(host.etcd, {}).term);
     if (work.call) {
       const auto votes = [&](Ipv4 member) {

@@ -24,8 +24,8 @@ class ModelHost final : public PromptHost {
   };
   struct FlowOrder {
     bool operator()(const Flow& a, const Flow& b) const {
-      return std::tie(a.phone_port, a.service_port, a.phone.tail, a.phone.head, a.called) <
-             std::tie(b.phone_port, b.service_port, b.phone.tail, b.phone.head, b.called);
+      return std::tie(a.client_port, a.service_port, a.client.tail, a.client.head, a.called) <
+             std::tie(b.client_port, b.service_port, b.client.tail, b.client.head, b.called);
     }
   };
   // What became of a datagram, at its last step.
@@ -51,7 +51,7 @@ class ModelHost final : public PromptHost {
 
   void reboot() {
     std::memset(static_cast<void*>(&tables()), 0, view_.layout.size());
-    std::memset(static_cast<void*>(view_.room), 0, WaitingRoom::size_for(view_.layout.rows));
+    std::memset(static_cast<void*>(view_.room), 0, RetryQueue::size_for(view_.layout.rows));
     std::memset(static_cast<void*>(view_.overflow), 0, Overflow::size_for(view_.layout.rows));
     std::memset(static_cast<void*>(view_.services), 0, sizeof(ServiceTable));
     tables().host = {};
@@ -79,16 +79,16 @@ class ModelHost final : public PromptHost {
     return true;
   }
 
-  void send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) override {
+  void send_to_client(const Address& service, const Flow& flow, const BareSegment& segment) override {
     sent.push_back(bytes_of(service, flow, segment));
   }
 
-  [[nodiscard]] std::vector<Sighting> census() const {
-    std::vector<Sighting> sightings;
-    sightings.reserve(sockets.size());
+  [[nodiscard]] std::vector<SocketEntry> socket_dump() const {
+    std::vector<SocketEntry> socket_entries;
+    socket_entries.reserve(sockets.size());
     for (const auto& [flow, socket] : sockets)
-      sightings.push_back({flow, socket.state != SocketState::time_wait, socket.sent_fin});
-    return sightings;
+      socket_entries.push_back({flow, socket.state != SocketState::time_wait, socket.sent_fin});
+    return socket_entries;
   }
 
   // Takes a labelled packet, and leaves there what bounced.
@@ -122,7 +122,7 @@ class ModelHost final : public PromptHost {
   // The flow's socket sends a segment.
   void transmit(const Flow& flow, uint8_t flags, const Bytes& payload = {}) {
     Socket& socket = sockets.at(flow);
-    Segment segment = to_phone(tables().service, flow, socket.send_next, flags);
+    Segment segment = to_client(tables().service, flow, socket.send_next, flags);
     segment.source = address_for(view_, flow);
     segment.ack = socket.receive_next;
     segment.payload = payload;
@@ -135,7 +135,7 @@ class ModelHost final : public PromptHost {
 
   std::map<Flow, Socket, FlowOrder> sockets;
   std::vector<Bytes> delivered;  // To the kernel.
-  std::vector<Bytes> sent;       // To phones.
+  std::vector<Bytes> sent;       // To clients.
   size_t opened = 0;
   size_t looks = 0;  // Calls of socket().
   uint64_t life = 1;

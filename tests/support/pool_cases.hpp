@@ -34,7 +34,7 @@ struct PoolCase {
   }
 };
 
-// Their phones move to the others at 55 s, and they return empty at 60 s.
+// Their clients move to the others at 55 s, and they return empty at 60 s.
 inline void restart_first(PoolModel& pool, size_t count, int second) {
   for (size_t id = 0; id < count && (second == 55 || second == 60); ++id) {
     pool.set_state(id, second == 55 ? BackendState::draining : BackendState::active);

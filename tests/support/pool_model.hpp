@@ -1,4 +1,4 @@
-// A pool of backends that is balanced by the real Leveller, tables, placement and bounds. It has no packets or
+// A pool of backends that is balanced by the real Load weighting, tables, placement and bounds. It has no packets or
 // messages, so it plays an hour of a small pool in a second.
 #pragma once
 
@@ -6,9 +6,9 @@
 #include <random>
 
 #include "balancer/placement/steering.hpp"
-#include "control/placement/leveller.hpp"
+#include "control/placement/load_weighting.hpp"
 #include "fleet/records/load_weights.hpp"
-#include "gate/placement/doorman.hpp"
+#include "gate/placement/limit_setter.hpp"
 #include "packet/balancer/decide.hpp"
 
 namespace hover::testing {
@@ -23,10 +23,10 @@ class PoolModel {
     uint64_t syns = 0;
     double cost = 1;                       // The load of one connection.
     std::optional<uint32_t> claimed_load;  // What it reports in place of the truth.
-    Turnstile turnstile{};
-    Turnstile bookings{};
+    ConnectionLimit connection_limit{};
+    ConnectionLimit bookings{};
     Crowding crowding{};
-    Doorman doorman{turnstile, bookings, crowding};
+    LimitSetter limit_setter{connection_limit, bookings, crowding};
   };
 
   PoolModel(size_t backends, size_t connections, const Policy& policy) {
@@ -54,7 +54,7 @@ class PoolModel {
     has_changed_ = true;
   }
 
-  // Ends that many of a server's connections. Their phones dial again in the next step.
+  // Ends that many of a server's connections. Their clients dial again in the next step.
   void close(size_t id, size_t count = SIZE_MAX) {
     std::vector<uint32_t>& held = servers[id].held;
     for (; count > 0 && !held.empty(); --count, ++redialling_) {
@@ -63,8 +63,8 @@ class PoolModel {
     }
   }
 
-  void dial(size_t phones) {
-    for (; phones > 0; --phones) {
+  void dial(size_t clients) {
+    for (; clients > 0; --clients) {
       const FlowHash hash{random_()};
       Server& server = place(hash);
       server.held.push_back(hash.high());
@@ -80,7 +80,7 @@ class PoolModel {
       for (size_t id = 0; id < servers.size(); ++id) {
         const double due = lifetime == Duration{} ? 0 : 1.0 * servers[id].held.size() * step / lifetime;
         if (due > 0) close(id, std::poisson_distribution<size_t>(due)(random_));
-        servers[id].doorman.keep_bound(servers[id].held.size(), now);
+        servers[id].limit_setter.keep_bound(servers[id].held.size(), now);
       }
       dial(std::exchange(redialling_, 0));
     }
@@ -144,17 +144,18 @@ class PoolModel {
       views[id].health = GateHealth::up;
       views[id].status = counts_.front()[id];
     }
-    leveller_.observe(set_.policy, views, now);
-    for (size_t id = 0; const uint32_t bound : leveller_.bounds()) servers[id++].doorman.hear_bound(bound, now);
+    load_weighting_.observe(set_.policy, views, now);
+    for (size_t id = 0; const uint32_t bound : load_weighting_.bounds())
+      servers[id++].limit_setter.hear_bound(bound, now);
     if (!has_weights || now.time_since_epoch() % LoadWeights::period != Duration{}) return;
-    set_.load_weights = leveller_.weights();
+    set_.load_weights = load_weighting_.weights();
     has_changed_ = true;
   }
 
   SignedSet set_;
   std::unique_ptr<Tables> tables_ = std::make_unique<Tables>();
   bool has_changed_ = false;
-  Leveller leveller_;
+  LoadWeighting load_weighting_;
   std::deque<std::vector<GateStatus>> counts_;  // Oldest first.
   size_t redialling_ = 0;
   std::mt19937_64 random_{1};

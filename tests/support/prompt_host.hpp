@@ -19,8 +19,8 @@ class PromptHost : public Host {
    public:
     explicit PromptCloser(PromptHost& host) : host_(host) {}
 
-    void close(const HeldAddresses& held, std::span<const Sighting> sockets, Instant /*until*/) override {
-      for (const Sighting& socket : sockets) {
+    void close(const HeldAddresses& held, std::span<const SocketEntry> sockets, Instant /*until*/) override {
+      for (const SocketEntry& socket : sockets) {
         if (host_.destroy_socket(held.address_for(socket.flow), socket.flow)) closed_.push_back(socket.flow);
       }
     }

@@ -3,30 +3,30 @@
 
 #include <set>
 
-#include "fleet/records/copy.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/records/copy.hpp"
 #include "gate/resets/heir.hpp"
-#include "gate/resets/testator.hpp"
+#include "gate/resets/list_sender.hpp"
 #include "support/model_host.hpp"
 
 namespace hover::testing {
 
-struct WillRig {
+struct ListRig {
   static constexpr Ipv4 controller{100};
   static constexpr SigningKey signing{{6}};
   static constexpr ControlKey control_key{{9}};
 
   struct Process {
-    Process(WillRig& rig, Ipv4 address, ModelHost& host, uint64_t machine)
+    Process(ListRig& rig, Ipv4 address, ModelHost& host, uint64_t machine)
         : channel(address, {control_key}, rig.fresh()),
-          testator(host.view(), host, channel, rig.fresh(), machine),
+          list_sender(host.view(), host, channel, rig.fresh(), machine),
           heir({.controllers = {controller}}, host.view(), host, channel, rig.fresh()) {
       channel.note_upgrade_finished();
-      testator.note_census(host.census());
+      list_sender.note_socket_dump(host.socket_dump());
     }
 
     Channel channel;
-    Testator testator;
+    ListSender list_sender;
     Heir heir;
   };
 
@@ -40,7 +40,7 @@ struct WillRig {
   };
 
   // One gate for each letter, which names its zone.
-  explicit WillRig(std::string_view zones = "abc") {
+  explicit ListRig(std::string_view zones = "abc") {
     auto members = std::make_shared<SignedSet>();
     members->copy = sign_copy({}, 1, 1, signing);
     for (const char zone : zones) {
@@ -64,20 +64,20 @@ struct WillRig {
     start(node);
   }
 
-  static Flow flow_of(uint32_t phone) {
+  static Flow flow_of(uint32_t client) {
     Flow flow{*parse_address("2001:db8:1::"), 50'000, 443};
-    flow.phone.tail = phone;
+    flow.client.tail = client;
     return flow;
   }
-  void open(Node& node, uint32_t phone, uint32_t send_next) const {
-    ModelHost::Socket& socket = node.host.sockets[flow_of(phone)];
+  void open(Node& node, uint32_t client, uint32_t send_next) const {
+    ModelHost::Socket& socket = node.host.sockets[flow_of(client)];
     socket.state = SocketState::open;
     socket.send_next = send_next;
-    if (node.process) node.process->testator.note(flow_of(phone), now);
+    if (node.process) node.process->list_sender.note(flow_of(client), now);
   }
-  void close(Node& node, uint32_t phone) const {
-    node.host.sockets.erase(flow_of(phone));
-    if (node.process) node.process->testator.note(flow_of(phone), now);
+  void close(Node& node, uint32_t client) const {
+    node.host.sockets.erase(flow_of(client));
+    if (node.process) node.process->list_sender.note(flow_of(client), now);
   }
 
   void pass(Duration time, Duration step = 10ms) {
@@ -85,12 +85,12 @@ struct WillRig {
       now += step;
       for (Node& node : nodes) {
         if (!node.process) continue;
-        node.process->testator.tick(set, step, now);
+        node.process->list_sender.tick(set, step, now);
         node.process->heir.tick({}, step, now);
         carry(node.address, node.process->channel);
       }
       if (displaced && displaced->process) {
-        displaced->process->testator.tick(set, step, now);
+        displaced->process->list_sender.tick(set, step, now);
         carry(displaced->address, displaced->process->channel);
       }
       if (std::exchange(polled_in_, now.time_since_epoch() / 250ms) != now.time_since_epoch() / 250ms) {
@@ -100,7 +100,7 @@ struct WillRig {
     }
   }
 
-  // Each RST's phone and number, since the last call.
+  // Each RST's client and number, since the last call.
   std::set<std::pair<uint32_t, uint32_t>> take_resets() {
     std::set<std::pair<uint32_t, uint32_t>> resets;
     for (Node& node : nodes) {
@@ -120,7 +120,7 @@ struct WillRig {
   bool has_quorum = true;
   std::set<Ipv4> removed;
   bool has_balancer = true;
-  std::set<uint32_t> redialled;  // Phones that a live gate has,
+  std::set<uint32_t> redialled;  // Clients that a live gate has,
   std::set<uint32_t> in_doubt;   // and those that a silent one claims.
   std::deque<Node> nodes;
   Node* displaced = nullptr;  // Another has taken its address, so it is heard but hears nothing.
@@ -142,7 +142,7 @@ struct WillRig {
   // Like a controller, it cannot tell a clone from a reboot.
   void answer(Ipv4 from, ByteView bytes) {
     const auto received = quorum.receive(from, bytes);
-    if (const auto* question = received ? part_of(received->message, &Query::ask_clearance) : nullptr)
+    if (const auto* question = received ? part_of(received->message, &Query::ask_reset_check) : nullptr)
       clear(from, *question);
     const AskDrain* ask = received ? part_of(received->message, &Quorum::ask_drain) : nullptr;
     if (ask == nullptr || !has_quorum) return;
@@ -154,20 +154,21 @@ struct WillRig {
     quorum.send(from, Quorum{.drain_stands = word});
   }
 
-  void clear(Ipv4 heir, const AskClearance& question) {
-    Clearance answer{question.serial};
+  void clear(Ipv4 heir, const AskResetCheck& question) {
+    ResetCheck answer{question.serial};
     for (uint32_t place = 0; place < question.flows.size(); ++place) {
-      if (redialled.contains(question.flows[place].phone.tail)) answer.in_use |= 1U << place;
-      if (in_doubt.contains(question.flows[place].phone.tail)) answer.in_doubt |= 1U << place;
+      if (redialled.contains(question.flows[place].client.tail)) answer.in_use |= 1U << place;
+      if (in_doubt.contains(question.flows[place].client.tail)) answer.in_doubt |= 1U << place;
     }
-    if (has_balancer) quorum.send(heir, Answers{.clearance = answer});
+    if (has_balancer) quorum.send(heir, Answers{.reset_check = answer});
   }
 
   void hear(Process& process, Ipv4 from, ByteView bytes) const {
     const auto received = process.channel.receive(from, bytes);
     if (!received) return process.heir.overhear(from, bytes);
     process.heir.handle(*received, keys, now);
-    if (const auto* receipt = part_of(received->message, &Wills::receipt)) process.testator.take(from, *receipt);
+    if (const auto* receipt = part_of(received->message, &ListUpdates::receipt))
+      process.list_sender.take(from, *receipt);
   }
 
   int64_t polled_in_ = 0;  // A quarter of a second.

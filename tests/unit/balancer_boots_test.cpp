@@ -21,7 +21,7 @@ struct Boots : ::testing::Test, BalancerRig {
   }
   [[nodiscard]] Gates served() const {
     Gates chosen;
-    for (uint32_t phone = 0; phone < 200; ++phone) chosen.insert(tables_choice(segment(phone)));
+    for (uint32_t client = 0; client < 200; ++client) chosen.insert(tables_choice(segment(client)));
     return chosen;
   }
 

@@ -92,8 +92,8 @@ TEST_F(BudgetTest, AnswersThatABalancerDropsItselfMakeNoGateSilent) {
 TEST_F(BudgetTest, ABacklogOfHellosDrawsOnePoll) {
   gates[0].channel = Channel(gate_at(0), {ControlKey{{5}}}, 99);
   network = [](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(0) ? 10ms : 0ms; };
-  for (uint32_t phone = 0; phone < 5'000; ++phone) {
-    if (tables_choice(segment(phone)) == 0) offer(segment(phone));
+  for (uint32_t client = 0; client < 5'000; ++client) {
+    if (tables_choice(segment(client)) == 0) offer(segment(client));
   }
   gates[0].polls = 0;
   run_for(20ms);
@@ -104,8 +104,8 @@ TEST_F(BudgetTest, HellosThatAreReadAfterTheGatesAnswerDrawNoPolls) {
   gates[0].channel = Channel(gate_at(0), {ControlKey{{5}}}, 99);
   Duration backlog{};
   network = [&](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(0) ? backlog += 10ms : 0ms; };
-  for (uint32_t phone = 0; phone < 20'000; ++phone) {
-    if (tables_choice(segment(phone)) == 0) send(segment(phone));
+  for (uint32_t client = 0; client < 20'000; ++client) {
+    if (tables_choice(segment(client)) == 0) send(segment(client));
   }
   ASSERT_GE(backlog, 100ms);
   network = [](Ipv4 /*from*/, Ipv4 /*to*/) { return 0ms; };
@@ -144,7 +144,7 @@ TEST_F(BudgetTest, SilenceDoesNotMultiplyAFloodsQuestions) {
 
 TEST_F(BudgetTest, OneFlowWithVaryingNumbersLeavesRoomForOthers) {
   gates[0].claims.hold(claim_of(segment(0)));
-  for (uint32_t phone = 1; phone <= 200; ++phone) own(phone % 200, segment(phone));
+  for (uint32_t client = 1; client <= 200; ++client) own(client % 200, segment(client));
   run_for(500ms);
   Segment wild = segment(0);
   for (uint32_t tick = 1; tick <= 200; ++tick) {
@@ -159,13 +159,13 @@ TEST_F(BudgetTest, OneFlowWithVaryingNumbersLeavesRoomForOthers) {
   EXPECT_LT(load().lookups, 300);
 }
 
-TEST_F(BudgetTest, ACrashedGatesPhonesLeaveRoomForOthers) {
-  constexpr uint32_t phones = 40'000;
-  for (uint32_t phone = 1; phone <= phones; ++phone) gates[1].claims.hold(claim_of(segment(phone)));
+TEST_F(BudgetTest, ACrashedGatesClientsLeaveRoomForOthers) {
+  constexpr uint32_t clients = 40'000;
+  for (uint32_t client = 1; client <= clients; ++client) gates[1].claims.hold(claim_of(segment(client)));
   own(0, segment(0));
   run_for(1s);
   gates[1].up = false;
-  for (uint32_t phone = 1; phone <= phones; ++phone) offer(segment(phone));
+  for (uint32_t client = 1; client <= clients; ++client) offer(segment(client));
   send(segment(0));
   EXPECT_EQ(gates[0].packets.size(), 1);
 }

@@ -1,4 +1,4 @@
-// A new phone without timestamps is placed by its gate's cookie, and a flood of ACKs gets a fixed number of lookups.
+// A new client without timestamps is placed by its gate's cookie, and a flood of ACKs gets a fixed number of lookups.
 #include <random>
 
 #include "unit/small_fleet.hpp"
@@ -26,10 +26,10 @@ struct CookieTest : ::testing::Test, SmallFleet {
     const uint64_t before = load(1).lookups;
     for (uint32_t i = 0; i < 50; ++i) {
       Call call = dial(Call(first_call + i, false));
-      EXPECT_EQ(send(1, call.from_phone()), call.backend);
-      call.phone_seq += 100;
+      EXPECT_EQ(send(1, call.from_client()), call.backend);
+      call.client_seq += 100;
       EXPECT_TRUE(reply(call));
-      EXPECT_EQ(send(1, call.from_phone()), call.backend);
+      EXPECT_EQ(send(1, call.from_client()), call.backend);
     }
     EXPECT_EQ(load(1).lookups, before);
   }
@@ -37,7 +37,7 @@ struct CookieTest : ::testing::Test, SmallFleet {
   const TableView& view = balancers[1].view;
 };
 
-TEST_F(CookieTest, ANewPhoneNeedsNoLookupAfterARebootOrARestartOrInALaterPeriod) {
+TEST_F(CookieTest, ANewClientNeedsNoLookupAfterARebootOrARestartOrInALaterPeriod) {
   expect_no_lookups(0);
   reboot(2);
   run_for(3s);
@@ -54,29 +54,29 @@ TEST_F(CookieTest, ANewPhoneNeedsNoLookupAfterARebootOrARestartOrInALaterPeriod)
 TEST_F(CookieTest, NoOtherNumberPassesForTheCookie) {
   const Call call = dial(Call(1, false));
   for (int bit = 0; bit < 64; ++bit) {
-    Segment segment = call.from_phone();
+    Segment segment = call.from_client();
     (bit < 32 ? segment.ack : segment.seq) ^= 1U << bit % 32;
     EXPECT_FALSE(decide(segment).next_hop) << bit;
   }
-  EXPECT_FALSE(decide(call.from_phone(tcp::rst | tcp::ack)).next_hop);
-  EXPECT_EQ(decide(call.from_phone()).next_hop, backend_address(call.backend));
+  EXPECT_FALSE(decide(call.from_client(tcp::rst | tcp::ack)).next_hop);
+  EXPECT_EQ(decide(call.from_client()).next_hop, backend_address(call.backend));
 }
 
 TEST_F(CookieTest, AConnectionThatAGateClaimsIsNeverTakenForNew) {
   const Call call = dial(Call(1, false));
   claim(hash_of(call));
-  const Verdict verdict = decide(call.from_phone());
+  const Verdict verdict = decide(call.from_client());
   EXPECT_FALSE(verdict.next_hop);
-  EXPECT_EQ(verdict.errand, Errand::reserved_lookup);
+  EXPECT_EQ(verdict.slow_task, SlowTask::reserved_lookup);
 }
 
 TEST_F(CookieTest, OnlyTheTablesChoiceIsBelieved) {
   Call call = dial(Call(1, false));
-  Cookie cookie = Cookie::read(call.server_seq - 1, hash_of(call), call.phone_seq - 1);
+  Cookie cookie = Cookie::read(call.server_seq - 1, hash_of(call), call.client_seq - 1);
   cookie.backend = backend_id((call.backend + 1) % backends.size());
-  cookie.seal = view.tables().sealing(cookie.backend).seal(keys.flow, hash_of(call), call.phone_seq - 1, cookie.offer);
-  call.server_seq = cookie.write(hash_of(call), call.phone_seq - 1) + 1;
-  EXPECT_FALSE(decide(call.from_phone()).next_hop);
+  cookie.seal = view.tables().sealing(cookie.backend).seal(keys.flow, hash_of(call), call.client_seq - 1, cookie.offer);
+  call.server_seq = cookie.write(hash_of(call), call.client_seq - 1) + 1;
+  EXPECT_FALSE(decide(call.from_client()).next_hop);
 }
 
 TEST_F(CookieTest, ACookiePushesOutOnlyAnEntryThatNobodyClaims) {
@@ -86,10 +86,10 @@ TEST_F(CookieTest, ACookiePushesOutOnlyAnEntryThatNobodyClaims) {
     bucket.set(way, Tracked::make({remix(way)}, {}, {}));
     claim({remix(way)});
   }
-  EXPECT_FALSE(decide(call.from_phone()).next_hop);
+  EXPECT_FALSE(decide(call.from_client()).next_hop);
 
   bucket.set(5, Tracked::make({remix(99)}, {}, {}));
-  EXPECT_TRUE(decide(call.from_phone()).next_hop);
+  EXPECT_TRUE(decide(call.from_client()).next_hop);
   for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {
     EXPECT_EQ(bucket.get(way).hash_high(), (way == 5 ? hash_of(call) : FlowHash{remix(way)}).high());
   }
@@ -106,7 +106,7 @@ struct AckFlood : CookieTest {
     size_t lookups = 0;
     for (size_t i = 0; i < fakes; ++i) {
       Arrival fake{{.destination_port = 5222, .ack = static_cast<uint32_t>(random()), .flags = tcp::ack}, {random()}};
-      lookups += decide_arrival(view, fake, {}).errand == Errand::none ? 0 : 1;
+      lookups += decide_arrival(view, fake, {}).slow_task == SlowTask::none ? 0 : 1;
     }
     return lookups;
   }
@@ -119,22 +119,22 @@ TEST_F(AckFlood, ALargerFloodDrawsNoMoreLookups) {
   EXPECT_LT(flood(2'000'000), 100);
 }
 
-TEST_F(AckFlood, APhoneThatSendsAgainGetsItsLookupAndOneFlowCannotTakeThemAll) {
+TEST_F(AckFlood, AClientThatSendsAgainGetsItsLookupAndOneFlowCannotTakeThemAll) {
   const Call call = connect_many(1, false).front();
   run_for(1s);
   flood(100'000);
-  EXPECT_EQ(decide(call.from_phone()).reason, Drop::over_budget);
+  EXPECT_EQ(decide(call.from_client()).reason, Drop::over_budget);
   run_for(200ms);
   flood(100'000);
-  EXPECT_EQ(decide(call.from_phone()).errand, Errand::reserved_lookup);
-  EXPECT_EQ(decide(call.from_phone()).reason, Drop::over_budget);
+  EXPECT_EQ(decide(call.from_client()).slow_task, SlowTask::reserved_lookup);
+  EXPECT_EQ(decide(call.from_client()).reason, Drop::over_budget);
 }
 
-TEST_F(AckFlood, MovedPhonesAreNoFloodHoweverMany) {
+TEST_F(AckFlood, MovedClientsAreNoFloodHoweverMany) {
   for (uint32_t i = 0; i < 200'000; ++i) {
     const Arrival moved{{.flags = tcp::ack}, {random()}};
     claim(moved.hash);
-    ASSERT_EQ(decide_arrival(view, moved, {}).errand, Errand::reserved_lookup);
+    ASSERT_EQ(decide_arrival(view, moved, {}).slow_task, SlowTask::reserved_lookup);
   }
 }
 

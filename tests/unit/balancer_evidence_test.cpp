@@ -38,7 +38,7 @@ struct ReusedPort : ::testing::Test, BalancerRig {
   size_t live = other_gate(segment(0), 2);
 };
 
-TEST_F(ReusedPort, AGraveWaitsForASlowerGateWithTheSocket) {
+TEST_F(ReusedPort, AClosedRecordWaitsForASlowerGateWithTheSocket) {
   bury(former);
   own(live, segment(0));
   run_for(500ms);
@@ -49,7 +49,7 @@ TEST_F(ReusedPort, AGraveWaitsForASlowerGateWithTheSocket) {
   EXPECT_EQ(gates[live].packets.size(), 1);
 }
 
-TEST_F(ReusedPort, AGraveComesAfterAHandshake) {
+TEST_F(ReusedPort, AClosedRecordComesAfterAHandshake) {
   bury(former);
   gates[tables_choice(segment(0))].judge = [](const Lookup&) { return LookupAnswer{0, Ownership::half_open}; };
   run_for(500ms);
@@ -59,7 +59,7 @@ TEST_F(ReusedPort, AGraveComesAfterAHandshake) {
   EXPECT_EQ(gates[tables_choice(segment(0))].packets.size(), 1);
 }
 
-TEST_F(ReusedPort, AGraveAloneGetsThePacketButNoEntry) {
+TEST_F(ReusedPort, AClosedRecordAloneGetsThePacketButNoEntry) {
   bury(former);
   run_for(500ms);
   send(segment(0));
@@ -110,8 +110,8 @@ TEST_F(ReusedPort, ALeapThatWasQueuedBehindAnotherFollowsTheEntryThatTheOtherMov
   Segment next = segment(0);
   next.ack += 4 << 20;
   Referral queued{.bytes = build_segment(next)};
-  queued.errand =
-      decide_packet(nodes[0].view, queued.bytes.data(), std::to_address(queued.bytes.end()), queued.arrival).errand;
+  queued.slow_task =
+      decide_packet(nodes[0].view, queued.bytes.data(), std::to_address(queued.bytes.end()), queued.arrival).slow_task;
   ASSERT_EQ(receivers_of(next), std::vector{live});
   nodes[0].machine->handle_referral(queued, now);
   run_for(10ms);
@@ -349,8 +349,8 @@ TEST_F(ReusedPort, ASynsTryAt3sWaitsForASilentGateOnlyIfThatHadALaterCopyToo) {
   }
 }
 
-// Its crash is noticed only after the phone's second try, as in a large fleet. The try after this one is at 7 s.
-TEST_F(ReusedPort, APhoneThatSentTwoTriesToADeadGateIsServedAtItsThird) {
+// Its crash is noticed only after the client's second try, as in a large fleet. The try after this one is at 7 s.
+TEST_F(ReusedPort, AClientThatSentTwoTriesToADeadGateIsServedAtItsThird) {
   const Segment syn = segment(0, tcp::syn);
   ScriptedGate& dead = gates[tables_choice(syn)];
   send(syn);
@@ -376,8 +376,8 @@ TEST_F(ReusedPort, ASynThatWasOnlyOfferedToASilentGateDoesNotWaitForIt) {
 TEST_F(ReusedPort, AfterAChangeASynIsOfferedToTheGateThatWouldHaveAnsweredItsFirstCopy) {
   const size_t first = tables_choice(segment(0));
   std::vector<Segment> syns;
-  for (uint32_t phone = 0; syns.size() < 3; ++phone) {
-    if (tables_choice(segment(phone)) == first) syns.push_back(segment(phone, tcp::syn));
+  for (uint32_t client = 0; syns.size() < 3; ++client) {
+    if (tables_choice(segment(client)) == first) syns.push_back(segment(client, tcp::syn));
   }
   run_for(10s);
   gates[first].bounces = true;
@@ -422,8 +422,8 @@ TEST_F(ReusedPort, ABalancerThatHasSleptThroughTwoChangesOffersASynToEveryGateTh
 TEST_F(ReusedPort, InAFloodANewBalancerPutsOffOnlyTheSynsThatItHasSeenMove) {
   const Segment moved = segment(0, tcp::syn);
   const size_t first = tables_choice(moved);
-  uint32_t phone = 1;
-  while (tables_choice(segment(phone)) == first) ++phone;
+  uint32_t client = 1;
+  while (tables_choice(segment(client)) == first) ++client;
   gates[first].claims.hold(claim_of(moved).whole_bucket());
   start_balancer(0);
   run_for(1s);
@@ -436,7 +436,7 @@ TEST_F(ReusedPort, InAFloodANewBalancerPutsOffOnlyTheSynsThatItHasSeenMove) {
     credits.lacks_offers.set(true);
   }
   EXPECT_EQ(send(moved).reason, Drop::over_budget);
-  EXPECT_TRUE(send(segment(phone, tcp::syn)).next_hop);
+  EXPECT_TRUE(send(segment(client, tcp::syn)).next_hop);
 }
 
 struct OffersInAFlood : ReusedPort {
@@ -449,7 +449,7 @@ struct OffersInAFlood : ReusedPort {
     }
   }
 
-  // Returns how many of a phone's two tries go to the table's choice, while the `first` gate is offered none.
+  // Returns how many of a client's two tries go to the table's choice, while the `first` gate is offered none.
   size_t tries_that_pass(size_t first, const Segment& syn, bool repeats) {
     for (int tries = 0; tries < 2; ++tries) {
       for (int ticks = 0; ticks < 100; ++ticks) flood(repeats);

@@ -1,4 +1,4 @@
-// A phone whose NAT has given it a new port is reset, and only on its old gate's word.
+// A client whose NAT has given it a new port is reset, and only on its old gate's word.
 #include "unit/balancer_rig.hpp"
 
 namespace hover::testing {
@@ -40,10 +40,10 @@ TEST_F(NewPort, ASegmentThatComesAgainDrawsAResetFromItsOldGate) {
 }
 
 // Among so many, some share a place in the balancer's memory, and their segments come in turn.
-TEST_F(NewPort, PhonesThatRepeatInStepAreAllTold) {
+TEST_F(NewPort, ClientsThatRepeatInStepAreAllTold) {
   std::vector<Segment> untold;
-  for (uint32_t phone = 1; phone <= 300; ++phone) {
-    Segment& one = untold.emplace_back(segment(phone));
+  for (uint32_t client = 1; client <= 300; ++client) {
+    Segment& one = untold.emplace_back(segment(client));
     own(owner, one);
     one.timestamp = Segment::Timestamp{1, Stamp{backend_id(owner)}.write(hash_of(one))};
     one.source_port = 65'535;

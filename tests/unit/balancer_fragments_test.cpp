@@ -14,11 +14,11 @@ struct Piece {
   uint8_t ecn = not_ect;
 };
 
-// The parameter is whether the phone speaks IPv4. Every piece has the same identification.
+// The parameter is whether the client speaks IPv4. Every piece has the same identification.
 struct Reassembly : ::testing::TestWithParam<bool> {
   std::optional<Bytes> add(const Piece& piece) {
     const bool ipv4 = GetParam();
-    const Segment ends = Call(ipv4 ? 0 : 1).from_phone();
+    const Segment ends = Call(ipv4 ? 0 : 1).from_client();
     Bytes bytes(piece.size + (ipv4 ? 0 : 8));
     if (!ipv4) store32(bytes.data(), protocol::tcp << 24 | piece.offset | (piece.more ? 1 : 0));
     bytes = build_ip(ends.source, ends.destination, ipv4 ? protocol::tcp : protocol::fragment, bytes);

@@ -1,4 +1,4 @@
-// A SYN goes only where a phone would be served, on its own port and family.
+// A SYN goes only where a client would be served, on its own port and family.
 #include <gmock/gmock.h>
 
 #include "unit/balancer_rig.hpp"
@@ -25,9 +25,9 @@ struct HealthTest : ::testing::Test, BalancerRig {
   // How many SYNs each gate gets, for those that get any.
   std::map<size_t, size_t> spread(Door door, uint32_t syns = 5'000) {
     for (ScriptedGate& gate : gates) gate.placed = 0;
-    ++calls;  // A copy of a SYN would follow the first, and so would one whose 5-tuple a gate claims, as phone 0's.
-    for (uint32_t phone = 1; phone <= syns; ++phone) {
-      Segment syn = segment(phone, tcp::syn);
+    ++calls;  // A copy of a SYN would follow the first, and so would one whose 5-tuple a gate claims, as client 0's.
+    for (uint32_t client = 1; client <= syns; ++client) {
+      Segment syn = segment(client, tcp::syn);
       syn.seq += calls;
       syn.destination_port = door.port;
       send(syn);
@@ -51,7 +51,7 @@ struct HealthTest : ::testing::Test, BalancerRig {
   uint32_t calls = 0;
 };
 
-TEST_F(HealthTest, TheOnlyServerOfAPortGetsAllItsPhonesAndOtherPortsAreUntouched) {
+TEST_F(HealthTest, TheOnlyServerOfAPortGetsAllItsClientsAndOtherPortsAreUntouched) {
   afflict(1, {mqtt, Ill::no_listener});
   EXPECT_THAT(spread(mqtt), ElementsAre(std::pair(0, 5'000)));
   EXPECT_EQ(spread(chat).size(), 100);
@@ -157,10 +157,10 @@ TEST_F(HealthTest, InFormat1ADeadBackendsSynsGoWhereTheLastReleaseSendsThem) {
   gates[0].up = false;
   run_for(3s);
   size_t apart = 0;
-  for (uint32_t phone = 0; phone < 5'000; ++phone) {
-    const FlowHash hash = hash_of(segment(phone));
+  for (uint32_t client = 0; client < 5'000; ++client) {
+    const FlowHash hash = hash_of(segment(client));
     const size_t second_choice = gate_for(remix(hash.bits + 1) >> 32);
-    if (gate_for(hash.high()) == 0 && second_choice != 0 && tables_choice(segment(phone)) != second_choice) ++apart;
+    if (gate_for(hash.high()) == 0 && second_choice != 0 && tables_choice(segment(client)) != second_choice) ++apart;
   }
   EXPECT_EQ(apart, 0);
 }
@@ -170,8 +170,8 @@ TEST_F(HealthTest, AGatesSynsWaitIfItFallsSilentAsABalancerIsLostButNotForLong) 
   run_for(10s);
   std::vector<Segment> its_syns;
   std::vector<Segment> other_syns;
-  for (uint32_t phone = 0; its_syns.size() < 10; ++phone)
-    (tables_choice(segment(phone)) == 5 ? its_syns : other_syns).push_back(segment(phone, tcp::syn));
+  for (uint32_t client = 0; its_syns.size() < 10; ++client)
+    (tables_choice(segment(client)) == 5 ? its_syns : other_syns).push_back(segment(client, tcp::syn));
   gates[5].up = false;
   network = [](Ipv4 from, Ipv4 /*to*/) { return from == balancer_at(1) ? std::nullopt : std::optional(Duration{}); };
   run_for(1500ms);
@@ -201,8 +201,8 @@ TEST_F(HealthTest, ABalancerThatStartsJustAfterADrainOffersASynToTheGateThatHadI
 TEST_F(HealthTest, ASilentGatesSynWaitsOnlyIfAPeerHasSentItACopy) {
   run_for(10s);
   std::vector<Segment> syns;
-  for (uint32_t phone = 0; syns.size() < 2; ++phone) {
-    if (tables_choice(segment(phone)) == 5) syns.push_back(segment(phone, tcp::syn));
+  for (uint32_t client = 0; syns.size() < 2; ++client) {
+    if (tables_choice(segment(client)) == 5) syns.push_back(segment(client, tcp::syn));
   }
   nodes[1].view.tables().recent_syns.add(hash_of(syns[0]), syns[0].seq, backend_id(5));
   gates[5].up = false;
@@ -224,8 +224,8 @@ TEST_F(HealthTest, AGateThatIsRemovedOrMissesItsDrainIsSentNoCopyOfAPeersSynAndN
   for (const auto& [gate, state] : {std::pair{5U, BackendState::draining}, {6U, BackendState::removed}}) {
     run_for(10s);
     std::vector<Segment> syns;
-    for (uint32_t phone = 0; syns.size() < 2; ++phone) {
-      if (tables_choice(segment(phone)) == gate) syns.push_back(segment(phone, tcp::syn));
+    for (uint32_t client = 0; syns.size() < 2; ++client) {
+      if (tables_choice(segment(client)) == gate) syns.push_back(segment(client, tcp::syn));
     }
     nodes[1].view.tables().recent_syns.add(hash_of(syns[0]), syns[0].seq, backend_id(gate));
     gates[gate].claims.hold(claim_of(syns[0]).whole_bucket());
@@ -280,12 +280,12 @@ TEST_F(HealthTest, ABalancerThatStartsAsAGateIsRemovedLeavesTheCopiesOfItsSynsTo
 }
 
 TEST_F(HealthTest, NoneOfTheSynsOfTwoBusySecondsIsForgotten) {
-  constexpr uint32_t phones = 3'000;
-  for (uint32_t phone = 0; phone < phones; ++phone) send(segment(phone, tcp::syn));
+  constexpr uint32_t clients = 3'000;
+  for (uint32_t client = 0; client < clients; ++client) send(segment(client, tcp::syn));
   run_for(2s);
   const RecentSyns& syns = nodes[0].view.tables().recent_syns;
-  for (uint32_t phone = 0; phone < phones; ++phone)
-    EXPECT_TRUE(syns.find(hash_of(segment(phone)), segment(phone).seq).is_awaited) << phone;
+  for (uint32_t client = 0; client < clients; ++client)
+    EXPECT_TRUE(syns.find(hash_of(segment(client)), segment(client).seq).is_awaited) << client;
 }
 
 TEST_F(HealthTest, ARelayDropsTheCopyOfASynThatItTookToAGateThatIsNowSilent) {

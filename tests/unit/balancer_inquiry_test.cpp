@@ -33,7 +33,7 @@ struct InquiryTest : ::testing::Test, BalancerRig {
 
 TEST_F(InquiryTest, AHandshakeWithTheTablesChoiceIsFoundInAFlood) {
   flood();
-  EXPECT_EQ(send(answer_cookie(tables_choice(packet))).errand, Errand::handshake_lookup);
+  EXPECT_EQ(send(answer_cookie(tables_choice(packet))).slow_task, SlowTask::handshake_lookup);
   EXPECT_EQ(gates[tables_choice(packet)].packets.size(), 1);
 }
 
@@ -41,7 +41,7 @@ TEST_F(InquiryTest, AHandshakeWithABucketsClaimantIsFoundInAFloodAndTheOthersAre
   for (const size_t gate : {first, second}) claim_bucket(gate);
   run_for(500ms);
   flood();
-  EXPECT_EQ(send(answer_cookie(first)).errand, Errand::handshake_lookup);
+  EXPECT_EQ(send(answer_cookie(first)).slow_task, SlowTask::handshake_lookup);
   EXPECT_EQ(gates[first].packets.size(), 1);
   EXPECT_EQ(asks_of(second), 0);
 }
@@ -52,7 +52,7 @@ TEST_F(InquiryTest, AHandshakeWhoseGateHasJustFallenIllIsFoundInAFlood) {
   run_for(500ms);
   ASSERT_NE(tables_choice(packet), gate);
   flood();
-  EXPECT_EQ(send(answer_cookie(gate)).errand, Errand::handshake_lookup);
+  EXPECT_EQ(send(answer_cookie(gate)).slow_task, SlowTask::handshake_lookup);
   EXPECT_EQ(gates[gate].packets.size(), 1);
 }
 
@@ -64,7 +64,7 @@ TEST_F(InquiryTest, AHandshakeIsFoundAmongTheResetsOfThePortsLastCall) {
   EXPECT_EQ(gates[tables_choice(packet)].packets.size(), 1);
 }
 
-TEST_F(InquiryTest, FakesThatMatchClaimsAndWaitForAProofLeaveRoomForAPhone) {
+TEST_F(InquiryTest, FakesThatMatchClaimsAndWaitForAProofLeaveRoomForAClient) {
   constexpr uint32_t fakes = 15'000;
   for (uint32_t fake = 1; fake <= fakes; ++fake) gates[fake % gates.size()].claims.hold(claim_of(segment(fake)));
   own(first, packet);
@@ -81,7 +81,7 @@ TEST_F(InquiryTest, FakesThatMatchClaimsAndWaitForAProofLeaveRoomForAPhone) {
 }
 
 TEST_F(InquiryTest, ACookieAloneGetsNoGateAsked) {
-  EXPECT_EQ(send(answer_cookie(first)).errand, Errand::best_effort_lookup);
+  EXPECT_EQ(send(answer_cookie(first)).slow_task, SlowTask::best_effort_lookup);
   run_for(3s);
   EXPECT_EQ(asks_of(first), 0);
 }
@@ -360,15 +360,15 @@ TEST_F(Orphans, AnUnsureAnswerBlocksAllButAStamp) {
 }
 
 TEST_F(Orphans, FiveThousandAtOnceAreAllReportedInThreeSeconds) {
-  constexpr uint32_t phones = 5'000;
-  for (uint32_t phone = 1; phone < phones; ++phone) {
-    gates[first].claims.hold(claim_of(segment(phone)));
+  constexpr uint32_t clients = 5'000;
+  for (uint32_t client = 1; client < clients; ++client) {
+    gates[first].claims.hold(claim_of(segment(client)));
     for (size_t gate = 0; gate < 5; ++gate)
-      gates[(phone + gate) % 40].claims.hold(claim_of(segment(phone)).whole_bucket());
+      gates[(client + gate) % 40].claims.hold(claim_of(segment(client)).whole_bucket());
   }
   run_for(500ms);
-  for (uint32_t phone = 1; phone < phones; ++phone) send(segment(phone));
-  EXPECT_EQ(orphans_after(packet), phones);
+  for (uint32_t client = 1; client < clients; ++client) send(segment(client));
+  EXPECT_EQ(orphans_after(packet), clients);
 }
 
 // What tells a connection that has gone from its 5-tuple's next.

@@ -8,7 +8,7 @@ struct LookupTest : ::testing::Test, SmallFleet {
   LookupTest() : SmallFleet(3, 6, false) {}
 
   void expect_all_arrive(const std::vector<Call>& calls, size_t balancer) {
-    for (const Call& call : calls) ASSERT_EQ(send(balancer, call.from_phone()), call.backend);
+    for (const Call& call : calls) ASSERT_EQ(send(balancer, call.from_client()), call.backend);
   }
 };
 
@@ -32,7 +32,7 @@ TEST_F(LookupTest, AHandshakeSurvivesItsBalancerAndItsBackendsDrain) {
   set.backends[call.backend].state = BackendState::draining;
   ++set.counter;
   start_balancer(1);
-  EXPECT_EQ(send(1, call.from_phone()), std::nullopt);  // Held until the claim arrives.
+  EXPECT_EQ(send(1, call.from_client()), std::nullopt);  // Held until the claim arrives.
   run_for(100ms);
   EXPECT_EQ(status(call.backend).connections, 1);
 }
@@ -40,10 +40,10 @@ TEST_F(LookupTest, AHandshakeSurvivesItsBalancerAndItsBackendsDrain) {
 TEST_F(LookupTest, AnExactResetIsNotLostWithAStaleOneJustBeforeIt) {
   const Call call = connect(Call(0));
   run_for(1s);
-  Segment stale = call.from_phone(tcp::rst);
+  Segment stale = call.from_client(tcp::rst);
   stale.seq -= 1328;
   EXPECT_EQ(send(1, stale), std::nullopt);
-  EXPECT_EQ(send(1, call.from_phone(tcp::rst)), call.backend);
+  EXPECT_EQ(send(1, call.from_client(tcp::rst)), call.backend);
 }
 
 TEST_F(LookupTest, ACrashedBackendsPacketsReachNoOtherHost) {
@@ -54,7 +54,7 @@ TEST_F(LookupTest, ACrashedBackendsPacketsReachNoOtherHost) {
   for (BackendNode& node : backends) node.arrivals = 0;
   for (const Call& call : calls) {
     if (call.backend != 2) continue;
-    for (const size_t balancer : {0, 1}) EXPECT_FALSE(send(balancer, call.from_phone()));
+    for (const size_t balancer : {0, 1}) EXPECT_FALSE(send(balancer, call.from_client()));
   }
   run_for(1s);
   for (const BackendNode& node : backends) EXPECT_EQ(node.arrivals, 0);
@@ -69,15 +69,15 @@ TEST_F(LookupTest, AReusedTupleDoesNotFollowTheOldEntry) {
   fresh = dial(fresh);
   EXPECT_NE(fresh.backend, old.backend);
   backends[old.backend].arrivals = 0;
-  EXPECT_EQ(send(0, fresh.from_phone()), fresh.backend);
+  EXPECT_EQ(send(0, fresh.from_client()), fresh.backend);
   EXPECT_EQ(backends[old.backend].arrivals, 0);
 }
 
 TEST_F(LookupTest, AnEntryFollowsItsConnectionRoundTheSequenceSpace) {
   Call call = connect(Call(0));
   for (int step = 0; step < 70'000; ++step) {
-    call.phone_seq += 65'000;
-    ASSERT_EQ(send(0, call.from_phone()), call.backend);
+    call.client_seq += 65'000;
+    ASSERT_EQ(send(0, call.from_client()), call.backend);
     reply(call);
   }
   EXPECT_EQ(load(0).lookups, 1);
@@ -88,10 +88,10 @@ TEST_F(LookupTest, AnUploadsWindowIsHeldWholeButCannotCrowdOutOtherLookups) {
   run_for(500ms);
   const auto deliveries_after_a_slow_answer = [&](size_t balancer, size_t upload_packets) {
     for (const Call& call : calls) cut(backend_address(call.backend), balancer_address(balancer));
-    Segment upload = calls[0].from_phone();
+    Segment upload = calls[0].from_client();
     upload.payload.resize(1400);
     for (size_t i = 0; i < upload_packets; ++i) EXPECT_FALSE(send(balancer, upload));
-    EXPECT_FALSE(send(balancer, calls[1].from_phone()));
+    EXPECT_FALSE(send(balancer, calls[1].from_client()));
     for (BackendNode& node : backends) node.delivered.clear();
     heal();
     run_for(50ms);
@@ -99,7 +99,7 @@ TEST_F(LookupTest, AnUploadsWindowIsHeldWholeButCannotCrowdOutOtherLookups) {
     for (const BackendNode& node : backends) {
       for (const Bytes& bytes : node.delivered) ++by_port[parsed(bytes).source_port];
     }
-    return std::pair(by_port[calls[0].flow.phone_port], by_port[calls[1].flow.phone_port]);
+    return std::pair(by_port[calls[0].flow.client_port], by_port[calls[1].flow.client_port]);
   };
   EXPECT_EQ(deliveries_after_a_slow_answer(1, 3'000), std::pair(3'000UL, 1UL));
   EXPECT_EQ(deliveries_after_a_slow_answer(2, 20'000).second, 1);
@@ -109,7 +109,7 @@ TEST_F(LookupTest, AFloodEvictsNothingAndLeavesRoomForRealLookups) {
   const auto calls = connect_many(200);
   run_for(500ms);
   for (uint32_t fake = 0; fake < 30'000; ++fake) {
-    std::ignore = send(fake % 2, Call(1000 + fake).from_phone(fake % 3 == 0 ? tcp::syn : tcp::ack));
+    std::ignore = send(fake % 2, Call(1000 + fake).from_client(fake % 3 == 0 ? tcp::syn : tcp::ack));
   }
   const uint64_t lookups = load(0).lookups;
   expect_all_arrive(calls, 0);
@@ -131,8 +131,8 @@ Bytes half_of(const Segment& segment, uint8_t offset) {
 
 TEST_F(LookupTest, ReassemblyKeepsAMarkOfCongestion) {
   for (const Call& call : connect_many(2)) {
-    const bool ipv4 = call.flow.phone.is_ipv4();
-    Segment segment = call.from_phone();
+    const bool ipv4 = call.flow.client.is_ipv4();
+    Segment segment = call.from_client();
     segment.payload.resize(32);
     for (const uint8_t offset : {32, 0}) std::ignore = send(0, half_of(segment, offset));
     EXPECT_EQ(backends[call.backend].delivered.back()[1], ipv4 ? 0x03 : 0x30);
@@ -156,12 +156,12 @@ TEST_F(LookupTest, NoPacketThatComesOnceItsGateIsBackIsDropped) {
       BackendNode& node = backends[call.backend];
       node.machine.reset();
       run_for(outage - 450ms);
-      send(1, call.from_phone());
+      send(1, call.from_client());
       run_for(450ms);
       start_gate(call.backend, true);
       run_for(pause);
       node.delivered.clear();
-      send(1, call.from_phone(tcp::ack | tcp::psh));
+      send(1, call.from_client(tcp::ack | tcp::psh));
       run_for(3s);
       EXPECT_TRUE(std::ranges::any_of(node.delivered, [](const Bytes& bytes) { return parsed(bytes).has(tcp::psh); }))
           << outage / 1ms << " ms down, " << pause / 1ms << " ms after";
@@ -175,7 +175,7 @@ TEST_F(LookupTest, WhenNoBackendAnswersHealthIsIgnored) {
   }
   run_for(2s);
   EXPECT_EQ(load(0).silent_backends, backends.size());
-  EXPECT_TRUE(send(0, Call(0).from_phone(tcp::syn)));
+  EXPECT_TRUE(send(0, Call(0).from_client(tcp::syn)));
 }
 
 TEST_F(LookupTest, ABalancerCutOffFromABackendDetoursThroughAPeer) {

@@ -1,5 +1,5 @@
-// A lost zone's phones send more packets than a balancer has room to look up. Each must reach an heir, and none may
-// cost a live phone its lookup.
+// A lost zone's clients send more packets than a balancer has room to look up. Each must reach an heir, and none may
+// cost a live client its lookup.
 #include <set>
 
 #include "daemon/balancer/engines/referral_queue.hpp"
@@ -15,14 +15,14 @@ struct LostZone : ::testing::Test, BalancerRig {
   static constexpr uint32_t orphans = 36'000;
 
   LostZone() : BalancerRig(1, 2 * lost) {
-    for (uint32_t phone = 0; phone < orphans; ++phone) gates[phone % lost].claims.hold(claim_of(segment(phone)));
+    for (uint32_t client = 0; client < orphans; ++client) gates[client % lost].claims.hold(claim_of(segment(client)));
     own(lost, live);
     run_for(1s);
     for (size_t gate = 0; gate < lost; ++gate) gates[gate].up = false;
     run_for(5s);
     is_sent = [this](const Received& sent) {
       if (const auto* query = std::get_if<Query>(&sent.message)) {
-        for (const Orphan& orphan : query->unowned) shown.insert(orphan.flow.phone.tail);
+        for (const Orphan& orphan : query->unowned) shown.insert(orphan.flow.client.tail);
       }
       return true;
     };
@@ -35,15 +35,15 @@ struct LostZone : ::testing::Test, BalancerRig {
 
   void announce_heirs() {
     for (size_t gate = 0; gate < lost; ++gate)
-      gates[lost + gate].channel.send(balancer_at(0), Wills{.obituary = Obituary{backend_id(gate)}});
+      gates[lost + gate].channel.send(balancer_at(0), ListUpdates{.death_notice = DeathNotice{backend_id(gate)}});
     run_for(1s);
   }
 
-  // The live phone's packet comes last.
+  // The live client's packet comes last.
   void send_all() {
-    for (uint32_t phone = 0; phone < orphans; ++phone) {
-      if (phone % 2'000 == 0) run_for(10ms);
-      offer(segment(phone));
+    for (uint32_t client = 0; client < orphans; ++client) {
+      if (client % 2'000 == 0) run_for(10ms);
+      offer(segment(client));
     }
     send(live);
     run_for(20ms);
@@ -52,12 +52,12 @@ struct LostZone : ::testing::Test, BalancerRig {
   }
 
   Segment live = segment(orphans);
-  std::set<uint64_t> shown;  // The phones whose packets have gone to an heir.
+  std::set<uint64_t> shown;  // The clients whose packets have gone to an heir.
 };
 
-TEST_F(LostZone, ALivePhoneHasRoomWhileTheZoneIsSilent) { send_all(); }
+TEST_F(LostZone, ALiveClientHasRoomWhileTheZoneIsSilent) { send_all(); }
 
-TEST_F(LostZone, ALivePhoneHasRoomWhileTheZoneHasNoHeirs) {
+TEST_F(LostZone, ALiveClientHasRoomWhileTheZoneHasNoHeirs) {
   remove_zone();
   send_all();
 }
@@ -75,7 +75,7 @@ TEST_F(LostZone, PacketsThatNobodyClaimsAreShownToAllHeirsWithinABudget) {
   remove_zone();
   announce_heirs();
   for (uint32_t burst = 1; burst <= 2; ++burst) {
-    for (uint32_t phone = 0; phone < 100; ++phone) send(segment(orphans + 100 * burst + phone));
+    for (uint32_t client = 0; client < 100; ++client) send(segment(orphans + 100 * burst + client));
     run_for(2s);
     EXPECT_EQ(shown.size(), 10 * burst);
   }
@@ -110,14 +110,15 @@ TEST_F(LostZone, AnHeirIsToldWhichTuplesHaveOrMayHaveALiveConnection) {
   gates[lost + 2].up = false;
   run_for(5s);
   gates[lost + 3].up = false;  // Too lately to be called silent.
-  std::vector<Clearance> answers;
+  std::vector<ResetCheck> answers;
   is_sent = [&](const Received& sent) {
-    if (const Clearance* answer = part_of(sent.message, &Answers::clearance)) answers.push_back(*answer);
+    if (const ResetCheck* answer = part_of(sent.message, &Answers::reset_check)) answers.push_back(*answer);
     return true;
   };
-  AskClearance question{.serial = 9};
-  for (uint32_t phone = 0; phone < AskClearance::max_flows; ++phone) question.flows.push_back(flow_of(segment(phone)));
-  gates.back().channel.send(balancer_at(0), Query{.ask_clearance = question});
+  AskResetCheck question{.serial = 9};
+  for (uint32_t client = 0; client < AskResetCheck::max_flows; ++client)
+    question.flows.push_back(flow_of(segment(client)));
+  gates.back().channel.send(balancer_at(0), Query{.ask_reset_check = question});
   run_for(1s);
   ASSERT_EQ(answers.size(), 1);
   EXPECT_EQ(answers[0].serial, 9);
@@ -130,24 +131,24 @@ TEST_F(LostZone, EvenIfTheConnectionIsNewerThanItsGatesLastPoll) {
   own(lost, segment(0));
   uint32_t spared = 0;
   is_sent = [&](const Received& sent) {
-    if (const Clearance* answer = part_of(sent.message, &Answers::clearance))
+    if (const ResetCheck* answer = part_of(sent.message, &Answers::reset_check))
       spared = answer->in_use | answer->in_doubt;
     return true;
   };
   gates[lost].up = false;  // So that no poll fetches the claim first.
-  gates.back().channel.send(balancer_at(0), Query{.ask_clearance = AskClearance{1, {flow_of(segment(0))}}});
+  gates.back().channel.send(balancer_at(0), Query{.ask_reset_check = AskResetCheck{1, {flow_of(segment(0))}}});
   run_for(1s);
   KNOWN_ISSUE("Chance", EXPECT_EQ(spared, 1));
 }
 
-TEST(ReferralQueue, StampsOfRemovedBackendsDoNotStandInFrontOfLivePhones) {
+TEST(ReferralQueue, StampsOfRemovedBackendsDoNotStandInFrontOfLiveClients) {
   ReferralQueue queue;
   std::vector<Referral> referrals;
   for (uint64_t flow = 1; flow < 70'000; ++flow) {
-    Referral& stamped = referrals.emplace_back(Referral{Errand::reserved_lookup, {.hash = {remix(flow)}}, Bytes(60)});
+    Referral& stamped = referrals.emplace_back(Referral{SlowTask::reserved_lookup, {.hash = {remix(flow)}}, Bytes(60)});
     stamped.arrival.packet.timestamp_echo = Stamp{backend_id(7)}.write(stamped.arrival.hash);
   }
-  referrals.push_back({Errand::reserved_lookup, {}, Bytes(40)});
+  referrals.push_back({SlowTask::reserved_lookup, {}, Bytes(40)});
   EXPECT_GT(queue.push(referrals), 0);
   EXPECT_EQ(queue.pop(1).front().bytes.size(), 40);
 }

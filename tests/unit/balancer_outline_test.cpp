@@ -7,9 +7,9 @@ namespace {
 struct OutlineTest : ::testing::Test, BalancerRig {
   static constexpr uint32_t claims_per_gate = 60'000;
 
-  // Each gate's outline is one page and its claims are fifty, at 40 ms a page. The phone's claim is among the last.
+  // Each gate's outline is one page and its claims are fifty, at 40 ms a page. The client's claim is among the last.
   explicit OutlineTest(size_t balancers = 1) : BalancerRig(balancers, 8) {
-    for (uint32_t phone = 0; hash_of(packet = segment(phone)).high() < 0xf0000000; ++phone) continue;
+    for (uint32_t client = 0; hash_of(packet = segment(client)).high() < 0xf0000000; ++client) continue;
     owner = other_gate(packet, 1);
     neighbour = other_gate(packet, 2);
     for (uint32_t gate = 0; gate < gates.size(); ++gate) {
@@ -34,7 +34,7 @@ struct OutlineTest : ::testing::Test, BalancerRig {
     size_t referred = 0;
     for (const Instant end = now + time; now < end;) {
       run_for(tick_interval);
-      for (int i = 0; i < 3'000; ++i) referred += offer(segment(++fakes)).errand != Errand::none ? 1 : 0;
+      for (int i = 0; i < 3'000; ++i) referred += offer(segment(++fakes)).slow_task != SlowTask::none ? 1 : 0;
     }
     return referred;
   }
@@ -45,7 +45,7 @@ struct OutlineTest : ::testing::Test, BalancerRig {
   uint32_t fakes = 1'000;
 };
 
-TEST_F(OutlineTest, APhoneIsRescuedBeforeItsClaimHasCome) {
+TEST_F(OutlineTest, AClientIsRescuedBeforeItsClaimHasCome) {
   own(owner, packet);
   restart_on_outlines();
   send(packet);
@@ -86,7 +86,7 @@ TEST_F(OutlineTest, InASmallFloodItIsRescuedAtItsFirstTry) {
     for (int i = 0; i < 40; ++i) offer(segment(++fakes));
   }
   ASSERT_TRUE(nodes[0].view.tables().is_unfiltered(hash_of(packet)));
-  EXPECT_NE(offer(packet).errand, Errand::none);
+  EXPECT_NE(offer(packet).slow_task, SlowTask::none);
 }
 
 TEST_F(OutlineTest, WhatXdpHasPassedUpIsNotTurnedAwayAgain) {
@@ -94,7 +94,7 @@ TEST_F(OutlineTest, WhatXdpHasPassedUpIsNotTurnedAwayAgain) {
   restart_on_outlines();
   nodes[0].machine->set_engine("xdp");
   run_for(tick_interval);
-  EXPECT_EQ(send(packet).errand, Errand::reserved_lookup);
+  EXPECT_EQ(send(packet).slow_task, SlowTask::reserved_lookup);
 }
 
 TEST_F(OutlineTest, OnceTheClaimsHaveComeOnlyTheOwnerIsAsked) {
@@ -103,12 +103,12 @@ TEST_F(OutlineTest, OnceTheClaimsHaveComeOnlyTheOwnerIsAsked) {
   run_for(3s);
   EXPECT_EQ(load().claims, gates.size() * claims_per_gate + 2);
   EXPECT_EQ(nodes[0].view.tables().unfiltered_buckets.get(), 0);
-  EXPECT_EQ(send(packet).errand, Errand::reserved_lookup);
+  EXPECT_EQ(send(packet).slow_task, SlowTask::reserved_lookup);
   run_for(50ms);
   EXPECT_EQ(total(&ScriptedGate::asked), 1);
 }
 
-TEST_F(OutlineTest, NoPhoneIsResetUntilEveryGateHasGivenAllItsClaims) {
+TEST_F(OutlineTest, NoClientIsResetUntilEveryGateHasGivenAllItsClaims) {
   gates[owner].claims.hold(claim_of(packet));
   for (uint32_t i = 0; i < 600'000; ++i) gates[neighbour].claims.hold({(claim_of(packet).bits | 0x0f000000) - 2 * i});
   restart_on_outlines();
@@ -201,7 +201,7 @@ struct OutlineAmongPeersTest : OutlineTest {
   PacketCounts counts;
 };
 
-TEST_F(OutlineAmongPeersTest, InAFloodItLeavesThePhonesToItsPeersUntilItHasItsClaims) {
+TEST_F(OutlineAmongPeersTest, InAFloodItLeavesTheClientsToItsPeersUntilItHasItsClaims) {
   restart_on_outlines();
   run_for(300ms);
   EXPECT_TRUE(nodes[0].machine->ready());
@@ -217,13 +217,13 @@ TEST_F(OutlineAmongPeersTest, ButNotIfTheyAreOut) {
   EXPECT_GE(flood_peer(300ms), 250ms);
 }
 
-TEST(TurnedAway, TwoPhonesThatShareACellBothComeAgain) {
+TEST(TurnedAway, TwoClientsThatShareACellBothComeAgain) {
   const auto marks = std::make_unique<TurnedAway>();
-  const std::array<FlowHash, 2> phones = {{{2U << 20 | 7}, {4U << 20 | 7}}};
-  for (const FlowHash phone : phones) EXPECT_FALSE(marks->comes_again(phone));
+  const std::array<FlowHash, 2> clients = {{{2U << 20 | 7}, {4U << 20 | 7}}};
+  for (const FlowHash client : clients) EXPECT_FALSE(marks->comes_again(client));
   marks->turn();
-  for (const FlowHash phone : phones) EXPECT_TRUE(marks->comes_again(phone));
-  for (const FlowHash phone : phones) EXPECT_FALSE(marks->comes_again(phone));
+  for (const FlowHash client : clients) EXPECT_TRUE(marks->comes_again(client));
+  for (const FlowHash client : clients) EXPECT_FALSE(marks->comes_again(client));
 }
 
 }  // namespace

@@ -144,7 +144,7 @@ TEST(Paths, ALargeSegmentIsSplitIntoThoseThatItsSenderCouldHaveSent) {
   for (size_t at = 0; at < payload.size(); ++at) payload[at] = remix(at);
   for (const char* text : {"192.0.2.1", "2001:db8::1"}) {
     const Address address = *parse_address(text);
-    Segment segment = from_phone({address, address}, {address, 40'000, 443}, UINT32_MAX - 600, tcp::ack | tcp::fin);
+    Segment segment = from_client({address, address}, {address, 40'000, 443}, UINT32_MAX - 600, tcp::ack | tcp::fin);
     segment.payload = payload;
     Bytes whole = build_segment(segment);
     size_t done = 0;

@@ -22,12 +22,12 @@ TEST_F(PollerTest, LateAnswersBringNoMorePolls) {
   EXPECT_EQ(load(0).silent_backends, 0);
 }
 
-TEST_F(PollerTest, APhoneThatAlternatesItsEchoBringsNoMorePolls) {
+TEST_F(PollerTest, AClientThatAlternatesItsEchoBringsNoMorePolls) {
   const Call call = connect(Call(0));
   run_for(1s);
   const auto messages_in_two_seconds = [&](uint32_t flipped_bit) {
     backends[call.backend].messages = 0;
-    Segment segment = call.from_phone();
+    Segment segment = call.from_client();
     for (int tick = 0; tick < 200; ++tick) {
       for (int packet = 0; packet < 100; ++packet) {
         segment.timestamp->echo ^= flipped_bit;

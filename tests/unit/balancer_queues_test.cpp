@@ -13,32 +13,32 @@
 namespace hover::testing {
 namespace {
 
-size_t push(ReferralQueue& queue, Errand errand, uint64_t flow) {
-  std::vector<Referral> one{{errand, {.hash = {remix(flow)}}, Bytes(60)}};
+size_t push(ReferralQueue& queue, SlowTask slow_task, uint64_t flow) {
+  std::vector<Referral> one{{slow_task, {.hash = {remix(flow)}}, Bytes(60)}};
   return 1 - queue.push(one);
 }
 
 TEST(ReferralQueue, OneFlowCannotFillIt) {
   ReferralQueue queue;
-  for (int packet = 0; packet < 70'000; ++packet) push(queue, Errand::reserved_lookup, 0);
+  for (int packet = 0; packet < 70'000; ++packet) push(queue, SlowTask::reserved_lookup, 0);
   size_t taken = 0;
-  for (uint64_t flow = 1; flow <= 200; ++flow) taken += push(queue, Errand::reserved_lookup, flow);
+  for (uint64_t flow = 1; flow <= 200; ++flow) taken += push(queue, SlowTask::reserved_lookup, flow);
   EXPECT_EQ(taken, 200);
 }
 
 TEST(ReferralQueue, NoKindWaitsForAnotherToRunDry) {
   ReferralQueue queue;
-  for (uint64_t flow = 0; flow < 70'000; ++flow) push(queue, Errand::reserved_lookup, flow);
-  for (const Errand errand : {Errand::handshake_lookup, Errand::gather_fragment}) {
-    ASSERT_EQ(push(queue, errand, 1), 1);
-    EXPECT_EQ(std::ranges::count(queue.pop(8), errand, &Referral::errand), 1);
+  for (uint64_t flow = 0; flow < 70'000; ++flow) push(queue, SlowTask::reserved_lookup, flow);
+  for (const SlowTask slow_task : {SlowTask::handshake_lookup, SlowTask::gather_fragment}) {
+    ASSERT_EQ(push(queue, slow_task, 1), 1);
+    EXPECT_EQ(std::ranges::count(queue.pop(8), slow_task, &Referral::slow_task), 1);
   }
 }
 
 TEST(ReferralQueue, AServicesLookupDoesNotWaitForThoseOfAnothersFlood) {
   ReferralQueue queue;
-  for (uint64_t flow = 0; flow < 1'000; ++flow) ASSERT_EQ(push(queue, Errand::handshake_lookup, flow), 1);
-  std::vector<Referral> other{{Errand::handshake_lookup, {.hash = {1}, .to = {.service = 1}}, Bytes(60)}};
+  for (uint64_t flow = 0; flow < 1'000; ++flow) ASSERT_EQ(push(queue, SlowTask::handshake_lookup, flow), 1);
+  std::vector<Referral> other{{SlowTask::handshake_lookup, {.hash = {1}, .to = {.service = 1}}, Bytes(60)}};
   ASSERT_EQ(queue.push(other), 0);
   const auto is_others = [](const Referral& referral) { return referral.arrival.to.service == 1; };
   KNOWN_ISSUE("Floods", EXPECT_TRUE(std::ranges::any_of(queue.pop(100), is_others)));

@@ -6,16 +6,16 @@ namespace hover::testing {
 namespace {
 
 struct Rehash : ::testing::Test, BalancerRig {
-  static constexpr uint32_t phones = 4'800;
+  static constexpr uint32_t clients = 4'800;
 
   Rehash() : BalancerRig(1, 8) {
-    for (uint32_t phone = 0; phone < phones; ++phone) gates[0].claims.hold(claim_of(segment(phone)));
+    for (uint32_t client = 0; client < clients; ++client) gates[0].claims.hold(claim_of(segment(client)));
     gates[0].judge = [](const Lookup& /*lookup*/) { return LookupAnswer{.ownership = Ownership::established}; };
     run_for(1s);
   }
 
   void move_all() {
-    for (uint32_t phone = 0; phone < phones; ++phone) offer(segment(phone));
+    for (uint32_t client = 0; client < clients; ++client) offer(segment(client));
   }
 };
 
@@ -27,20 +27,20 @@ TEST_F(Rehash, QuestionsForOneGateShareDatagrams) {
   };
   move_all();
   run_for(10ms);
-  EXPECT_EQ(gates[0].packets.size(), phones);
+  EXPECT_EQ(gates[0].packets.size(), clients);
   const size_t named_by_chance = total(&ScriptedGate::asked) - gates[0].asked.size();
-  EXPECT_LE(queries, phones / Questions::per_datagram + named_by_chance);
+  EXPECT_LE(queries, clients / Questions::per_datagram + named_by_chance);
   EXPECT_LT(named_by_chance, 10);
 }
 
 // Each that is dropped waits for TCP's backoff.
 TEST_F(Rehash, NoPacketIsDroppedIfFlowsComeFasterThanAnswers) {
   constexpr uint32_t crowd = 50'000;
-  for (uint32_t phone = phones; phone < crowd; ++phone) gates[0].claims.hold(claim_of(segment(phone)));
+  for (uint32_t client = clients; client < crowd; ++client) gates[0].claims.hold(claim_of(segment(client)));
   run_for(5s);
-  for (uint32_t phone = 0; phone < crowd; ++phone) offer(segment(phone));
+  for (uint32_t client = 0; client < crowd; ++client) offer(segment(client));
   run_for(1s);
-  ASSERT_GE(gates[0].packets.size(), phones);
+  ASSERT_GE(gates[0].packets.size(), clients);
   KNOWN_ISSUE("Rehashes", EXPECT_EQ(gates[0].packets.size(), crowd));
 }
 
@@ -48,18 +48,18 @@ TEST_F(Rehash, LateAnswersDrawFewQuestionsToOtherGates) {
   network = [](Ipv4 from, Ipv4 /*to*/) { return from == gate_at(0) ? 70ms : Duration{}; };
   move_all();
   run_for(100ms);
-  EXPECT_EQ(gates[0].packets.size(), phones);
-  EXPECT_LT(total(&ScriptedGate::asked) - gates[0].asked.size(), phones / 8);
+  EXPECT_EQ(gates[0].packets.size(), clients);
+  EXPECT_LT(total(&ScriptedGate::asked) - gates[0].asked.size(), clients / 8);
 }
 
 TEST_F(Rehash, SynsThatMatchAClaimGoByTheTableOnceAFewHaveReachedTheProcess) {
-  size_t errands = 0;
-  for (uint32_t phone = 0; phone < phones; ++phone) {
-    const Verdict verdict = offer(segment(phone, tcp::syn));
+  size_t slow_tasks = 0;
+  for (uint32_t client = 0; client < clients; ++client) {
+    const Verdict verdict = offer(segment(client, tcp::syn));
     ASSERT_EQ(verdict.reason, Drop::none);
-    errands += verdict.errand == Errand::none ? 0 : 1;
+    slow_tasks += verdict.slow_task == SlowTask::none ? 0 : 1;
   }
-  EXPECT_EQ(errands, 400);
+  EXPECT_EQ(slow_tasks, 400);
 }
 
 TEST(DenseGate, StreamsItsClaimsAcrossALongRoundTripThoughPagesAreLost) {

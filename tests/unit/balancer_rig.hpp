@@ -8,8 +8,8 @@
 
 #include "balancer/balancer.hpp"
 #include "fleet/base/build_packet.hpp"
-#include "fleet/channel/message_body.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/channel/message_body.hpp"
 #include "gate/claims/claim_log.hpp"
 #include "os/files.hpp"
 #include "packet/tcp/cookie.hpp"
@@ -92,11 +92,11 @@ class BalancerRig {
   // For the balancers that start from now on.
   void rebuild_table() { table_ = build_table(*set_); }
 
-  // A mid-stream segment of the numbered phone's, with no timestamp.
-  [[nodiscard]] Segment segment(uint32_t phone, uint8_t flags = tcp::ack) const {
-    const Flow flow{{0xb80d0120, phone + 1ULL}, 40'000, config_.service.ports[0]};
-    Segment segment = from_phone(config_.service, flow, remix(phone), flags);
-    segment.ack = remix(phone) >> 32;
+  // A mid-stream segment of the numbered client's, with no timestamp.
+  [[nodiscard]] Segment segment(uint32_t client, uint8_t flags = tcp::ack) const {
+    const Flow flow{{0xb80d0120, client + 1ULL}, 40'000, config_.service.ports[0]};
+    Segment segment = from_client(config_.service, flow, remix(client), flags);
+    segment.ack = remix(client) >> 32;
     return segment;
   }
   static Flow flow_of(const Segment& segment) {
@@ -122,7 +122,7 @@ class BalancerRig {
     };
   }
 
-  // Gives the first balancer a phone's packet, and returns what its packet path made of it.
+  // Gives the first balancer a client's packet, and returns what its packet path made of it.
   Verdict offer(const Segment& segment) { return decide(router, build_segment(segment)); }
   Verdict send(const Segment& segment) {
     const Verdict verdict = offer(segment);
@@ -187,7 +187,8 @@ class BalancerRig {
     const Verdict verdict =
         decide_datagram(nodes[0].view, source, datagram.data(), std::to_address(datagram.end()), arrival);
     const Bytes packet(datagram.begin() + arrival.packet_at, datagram.end());
-    if (verdict.errand != Errand::none) nodes[0].machine->handle_referral({verdict.errand, arrival, packet}, now);
+    if (verdict.slow_task != SlowTask::none)
+      nodes[0].machine->handle_referral({verdict.slow_task, arrival, packet}, now);
     if (verdict.next_hop) {
       Outbox outbox;
       outbox.send(verdict, packet);

@@ -5,16 +5,16 @@
 #include <random>
 
 #include "balancer/floods/allowances.hpp"
+#include "balancer/floods/syn_throttle.hpp"
 #include "balancer/health/health.hpp"
 #include "balancer/health/laggards.hpp"
 #include "balancer/placement/shares.hpp"
 #include "balancer/placement/steering.hpp"
-#include "balancer/floods/syn_throttle.hpp"
 #include "bpf/balancer/usual_packet.hpp"
 #include "fleet/base/build_packet.hpp"
 #include "fleet/base/error.hpp"
-#include "fleet/set/maglev.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/maglev.hpp"
 #include "os/files.hpp"
 #include "packet/balancer/decide.hpp"
 
@@ -59,22 +59,22 @@ class ManyServices : public ::testing::Test {
     install_table(tables, built, directory.pool_numbering());
   }
 
-  static Bytes packet(const Address& to, uint16_t port, uint32_t phone, uint8_t flags) {
-    const Address from = to.is_ipv4() ? Address::of({phone + 1}) : Address{1, phone};
+  static Bytes packet(const Address& to, uint16_t port, uint32_t client, uint8_t flags) {
+    const Address from = to.is_ipv4() ? Address::of({client + 1}) : Address{1, client};
     return build_segment(
         {.source = from, .destination = to, .source_port = 9, .destination_port = port, .flags = flags});
   }
-  Verdict decide(const Address& to, uint16_t port, uint32_t phone, uint8_t flags = tcp::syn, Label label = {}) {
-    const Bytes bytes = packet(to, port, phone, flags);
+  Verdict decide(const Address& to, uint16_t port, uint32_t client, uint8_t flags = tcp::syn, Label label = {}) {
+    const Bytes bytes = packet(to, port, client, flags);
     arrival = {};
     return decide_packet(view, bytes.data(), bytes.data() + bytes.size(), arrival, label);
   }
   [[nodiscard]] std::string pool_of(const Verdict& verdict) const {
     return verdict.next_hop ? set.terms_of(verdict.label.backend).pool : "none";
   }
-  Counts pools_at(const Address& to, uint16_t port = 443, uint32_t phones = 100) {
+  Counts pools_at(const Address& to, uint16_t port = 443, uint32_t clients = 100) {
     Counts counts;
-    for (uint32_t phone = 0; phone < phones; ++phone) ++counts[pool_of(decide(to, port, ++last_phone))];
+    for (uint32_t client = 0; client < clients; ++client) ++counts[pool_of(decide(to, port, ++last_client))];
     return counts;
   }
 
@@ -89,7 +89,7 @@ class ManyServices : public ::testing::Test {
   Services services;
   BuiltTable built;
   Arrival arrival;
-  uint32_t last_phone = 1'000;
+  uint32_t last_client = 1'000;
 };
 
 TEST_F(ManyServices, MayShareAnAddressOrAPort) {
@@ -141,8 +141,8 @@ TEST_F(ManyServices, AFullPoolGetsItsSynsFirstAndWhatItBouncesGoesToTheOthersOfI
   health.set(set.set.backends.back(), {.heard = true, .accepting = true, .is_booked = true});
   publish();
   EXPECT_GT(pools_at(vip(1))["canary"], 90);
-  for (uint32_t phone = 0; phone < 100; ++phone)
-    EXPECT_EQ(pool_of(decide(vip(1), 443, phone, tcp::syn, {set.set.backends.back().id, Leg::bounce})), "stable");
+  for (uint32_t client = 0; client < 100; ++client)
+    EXPECT_EQ(pool_of(decide(vip(1), 443, client, tcp::syn, {set.set.backends.back().id, Leg::bounce})), "stable");
 }
 
 TEST_F(ManyServices, OneUnconfirmedBootIsNoPowerCutHoweverSmallItsPool) {
@@ -156,10 +156,10 @@ TEST_F(ManyServices, OneUnconfirmedBootIsNoPowerCutHoweverSmallItsPool) {
 }
 
 TEST_F(ManyServices, BouncedSynsStayInTheirPool) {
-  for (uint32_t phone = 0; phone < 100; ++phone) {
+  for (uint32_t client = 0; client < 100; ++client) {
     Label label;
     for (uint32_t round = 0; round < syn_rounds; ++round) {
-      const Verdict verdict = decide(vip(1), 443, phone, tcp::syn, label);
+      const Verdict verdict = decide(vip(1), 443, client, tcp::syn, label);
       ASSERT_EQ(pool_of(verdict), "stable");
       label = verdict.label;
       label.leg = Leg::bounce;
@@ -185,7 +185,7 @@ TEST_F(ManyServices, ADrainingServiceIsCarriedButOpensNothing) {
   services[1].listeners[0].is_open = false;
   publish();
   EXPECT_EQ(decide(vip(1), 443, 1).reason, Drop::not_service);
-  EXPECT_NE(decide(vip(1), 443, 1, tcp::ack).errand, Errand::none);
+  EXPECT_NE(decide(vip(1), 443, 1, tcp::ack).slow_task, SlowTask::none);
   services.pop_back();
   publish();
   EXPECT_EQ(decide(vip(1), 443, 1, tcp::ack).reason, Drop::not_service);
@@ -220,19 +220,19 @@ struct AfterAChange : ManyServices {
   int moved_by(const auto& change) {
     tables.moves.set_clock(uint64_t{1'000} * (second += 20));
     std::vector<BackendId> gates;
-    for (uint32_t phone = 0; phone < 1'000; ++phone) {
-      decide(vip(1), 443, ++last_phone, tcp::ack);
+    for (uint32_t client = 0; client < 1'000; ++client) {
+      decide(vip(1), 443, ++last_client, tcp::ack);
       gates.push_back(place_syn(tables, arrival).label.backend);
     }
     change();
     publish();
     tables.credits_of(Engine::sockets, 1).claimed_syns.set(1'000);
     int moved = 0;
-    for (uint32_t phone = last_phone - 999; const BackendId gate : gates) {
-      const Verdict verdict = decide(vip(1), 443, phone++);
+    for (uint32_t client = last_client - 999; const BackendId gate : gates) {
+      const Verdict verdict = decide(vip(1), 443, client++);
       if (place_syn(tables, arrival).label.backend == gate) continue;
       ++moved;
-      EXPECT_EQ(verdict.errand, Errand::claimed_syn);
+      EXPECT_EQ(verdict.slow_task, SlowTask::claimed_syn);
       EXPECT_NE(std::ranges::count(former.gates_for(view, arrival).known, gate), 0);
       EXPECT_FALSE(place_new_syn(view, arrival).next_hop);
     }
@@ -274,8 +274,8 @@ TEST_F(ManyServices, TheBackendsThatAreLeftInAPoolShareByWeight) {
   health.set(set.set.backends.back(), {.contact = Condition::Contact::silent});
   publish();
   std::array<int, 5> got{};
-  for (uint32_t phone = 0; phone < 100'000; ++phone)
-    ++got.at(index_of(decide(vip(1), 443, phone).label.backend) - first);
+  for (uint32_t client = 0; client < 100'000; ++client)
+    ++got.at(index_of(decide(vip(1), 443, client).label.backend) - first);
   for (size_t place = 0; place < 4; ++place)
     EXPECT_NEAR(got.at(place), 5'000 * weights.at(place), 250 * weights.at(place));
 }
@@ -323,17 +323,17 @@ TEST_F(ManyServices, EachPoolOfADrawnSetKeepsItsSharesWithAndWithoutItsHeaviestB
 }
 
 TEST_F(ManyServices, AFloodOfFragmentsOnOneLeavesTheOthersTheirs) {
-  const auto takes_fragment = [&](const Address& to, uint32_t phone) {
-    Bytes bytes = packet(to, 443, phone, tcp::ack);
+  const auto takes_fragment = [&](const Address& to, uint32_t client) {
+    Bytes bytes = packet(to, 443, client, tcp::ack);
     bytes[6] = 0x20;  // More fragments follow.
     seal_ipv4_header(bytes.data(), 20);
-    return decide_packet(view, bytes.data(), bytes.data() + bytes.size(), arrival = {}).errand != Errand::none;
+    return decide_packet(view, bytes.data(), bytes.data() + bytes.size(), arrival = {}).slow_task != SlowTask::none;
   };
   Allowances allowances(tables);
   ASSERT_TRUE(takes_fragment(vip(0), 1));
   for (int tick = 0; tick < 30; ++tick) {
     allowances.tick(10ms);
-    for (int fake = 0; fake < 5'000; ++fake) takes_fragment(vip(1), ++last_phone);
+    for (int fake = 0; fake < 5'000; ++fake) takes_fragment(vip(1), ++last_client);
   }
   EXPECT_TRUE(takes_fragment(vip(0), 1));
 }
@@ -356,10 +356,11 @@ TEST_F(ManyServices, AnAckFloodOnOneLeavesTheOthersTheirLookups) {
   Allowances allowances(tables);
   for (int tick = 0; tick < 30; ++tick) {
     allowances.tick(10ms);
-    for (int fake = 0; fake < 1'000; ++fake) decide(vip(1), 443, ++last_phone, tcp::ack);
+    for (int fake = 0; fake < 1'000; ++fake) decide(vip(1), 443, ++last_client, tcp::ack);
   }
   EXPECT_EQ(decide(vip(1), 443, 1, tcp::ack).reason, Drop::over_budget);
-  for (uint32_t phone = 0; phone < 500; ++phone) ASSERT_NE(decide(vip(0), 443, phone, tcp::ack).errand, Errand::none);
+  for (uint32_t client = 0; client < 500; ++client)
+    ASSERT_NE(decide(vip(0), 443, client, tcp::ack).slow_task, SlowTask::none);
 }
 
 TEST_F(ManyServices, ASynFloodOnOneCostsTheOthersNoSyn) {
@@ -367,7 +368,7 @@ TEST_F(ManyServices, ASynFloodOnOneCostsTheOthersNoSyn) {
   const auto shed = [&](const Address& to, int syns) {
     int count = 0;
     for (; syns > 0; --syns) {
-      decide(to, 443, ++last_phone);
+      decide(to, 443, ++last_client);
       count += tables.syn_sieve.sheds(arrival.hash, 0, false, arrival.to.service) ? 1 : 0;
     }
     return count;

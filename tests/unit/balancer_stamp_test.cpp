@@ -7,16 +7,16 @@ namespace {
 struct Stamps : ::testing::Test, BalancerRig {
   Stamps() : BalancerRig(1, 8) {}
 
-  [[nodiscard]] Segment stamped(uint32_t phone, size_t gate) const {
-    Segment result = segment(phone);
-    result.timestamp = {1, Stamp{backend_id(gate), 1 + phone}.write(hash_of(result))};
+  [[nodiscard]] Segment stamped(uint32_t client, size_t gate) const {
+    Segment result = segment(client);
+    result.timestamp = {1, Stamp{backend_id(gate), 1 + client}.write(hash_of(result))};
     return result;
   }
 };
 
 TEST_F(Stamps, AStampIsFollowedWithNoStateAndNoLookup) {
-  for (uint32_t phone = 0; phone < 500; ++phone)
-    ASSERT_EQ(send(stamped(phone, phone % 8)).next_hop, gate_at(phone % 8));
+  for (uint32_t client = 0; client < 500; ++client)
+    ASSERT_EQ(send(stamped(client, client % 8)).next_hop, gate_at(client % 8));
   EXPECT_EQ(load().lookups, 0);
 }
 
@@ -48,19 +48,19 @@ TEST_F(Stamps, AChanceStampThatBouncesCostsOneLookupForAllItsPackets) {
 TEST_F(Stamps, AChanceStampThatNamesASilentGateStillReachesItsOwner) {
   const Segment chance = stamped(0, 3);
   own(5, chance);
-  for (uint32_t phone = 1; phone < 900; ++phone) gates[3].claims.hold(claim_of(segment(phone)));
+  for (uint32_t client = 1; client < 900; ++client) gates[3].claims.hold(claim_of(segment(client)));
   run_for(500ms);
   gates[3].up = false;
   run_for(1s);
-  for (uint32_t phone = 1; phone < 900; ++phone) ASSERT_EQ(send(stamped(phone, 3)).next_hop, gate_at(3));
+  for (uint32_t client = 1; client < 900; ++client) ASSERT_EQ(send(stamped(client, 3)).next_hop, gate_at(3));
   EXPECT_EQ(load().lookups, 0) << "nobody else claims the silent gate's own connections";
   for (int packet = 0; packet < 100; ++packet) send(chance);
   EXPECT_EQ(gates[5].packets.size(), 100);
   EXPECT_EQ(load().lookups, 1);
 }
 
-// A phone's next call from the same port begins near the last one's numbers. The gate's programs need no process.
-TEST_F(Stamps, TheLastCallsTrackingEntryDoesNotKeepAPhoneFromItsSilentGate) {
+// A client's next call from the same port begins near the last one's numbers. The gate's programs need no process.
+TEST_F(Stamps, TheLastCallsTrackingEntryDoesNotKeepAClientFromItsSilentGate) {
   own(5, segment(0));
   run_for(500ms);
   send(segment(0));
@@ -78,7 +78,7 @@ TEST_F(Stamps, TheLastCallsTrackingEntryDoesNotKeepAPhoneFromItsSilentGate) {
   ASSERT_EQ(first.next_hop, gate_at(3));
   const Verdict second = decide(bounce(first.label));
   EXPECT_FALSE(second.next_hop) << "it would go to and fro for ever";
-  EXPECT_EQ(second.errand, Errand::reserved_lookup);
+  EXPECT_EQ(second.slow_task, SlowTask::reserved_lookup);
   // A peer's entry may still send it astray.
   EXPECT_EQ(decide({backend_id(5), Leg::bounce, Evidence::tracked}).next_hop, gate_at(3));
 }
@@ -102,8 +102,8 @@ TEST(Starting, NoSynGoesToAGateThatHasYetToAnswer) {
   size_t placed = 0;
   for (int ticks = 0; ticks < 200; ++ticks) {
     rig.run_for(Balancer::tick_interval);
-    for (uint32_t phone = 0; phone < 100; ++phone) {
-      const Verdict verdict = rig.offer(rig.segment(phone, tcp::syn));
+    for (uint32_t client = 0; client < 100; ++client) {
+      const Verdict verdict = rig.offer(rig.segment(client, tcp::syn));
       ASSERT_NE(verdict.next_hop, rig.gate_at(3));
       placed += verdict.next_hop ? 1 : 0;
     }

@@ -54,11 +54,11 @@ TEST_F(SynFlood, OfFiveTimesTheCapacityCostsConnectionsLittleAfterASecond) {
   EXPECT_GT(20 * 500'000 - outcome.shed, 20 * 50'000);
 }
 
-TEST_F(SynFlood, LetsMostPhonesInAtTheirSecondTry) {
+TEST_F(SynFlood, LetsMostClientsInAtTheirSecondTry) {
   run(1, {.syns = 500'000});
   const auto refused = [&] {
     int count = 0;
-    for (uint64_t phone = 0; phone < 1'000; ++phone) count += sieve->sheds({remix(phone)}, 7) ? 1 : 0;
+    for (uint64_t client = 0; client < 1'000; ++client) count += sieve->sheds({remix(client)}, 7) ? 1 : 0;
     return count;
   };
   EXPECT_GT(refused(), 700);

@@ -1,4 +1,4 @@
-// A balancer leaves its phones only to balancers that would serve them better.
+// A balancer leaves its clients only to balancers that would serve them better.
 #include "unit/balancer_rig.hpp"
 #include "unit/small_fleet.hpp"
 
@@ -127,8 +127,8 @@ TEST_F(Withdrawal, InAQuietFleetTheyDoUntilItGetsBusy) {
   expect_all_stay();
 }
 
-// A phone that speaks at the cut tries again after about 6.5 s, and then not until 13.
-TEST(QuietFleet, ABalancerThatHearsOnlyRefereesLeavesWellBeforeAPhonesSixthTry) {
+// A client that speaks at the cut tries again after about 6.5 s, and then not until 13.
+TEST(QuietFleet, ABalancerThatHearsOnlyReferenceGatesLeavesWellBeforeAClientsSixthTry) {
   for (Duration age = 500ms; age < 6s; age += 330ms) {
     SmallFleet fleet(2, 8);
     for (size_t i = 0; i < 2; ++i) {

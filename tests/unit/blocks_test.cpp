@@ -7,8 +7,8 @@
 #include "cli/prefix_list.hpp"
 #include "control/changes/block_edit.hpp"
 #include "control/changes/edit.hpp"
-#include "fleet/records/tombstones.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/records/tombstones.hpp"
 #include "packet/balancer/floods/screen.hpp"
 #include "unit/known_issue.hpp"
 #include "unit/requests.hpp"
@@ -251,12 +251,12 @@ TEST_F(SynLimit, ASourceGetsItsAllowanceEachSecondUnlessItIsExempt) {
   EXPECT_EQ(from_network, 5 * Screen::sources_per_network);
 }
 
-TEST_F(SynLimit, AFloodFromOtherAddressesCostsNoPhoneASynAndFreesNoAbuser) {
+TEST_F(SynLimit, AFloodFromOtherAddressesCostsNoClientASynAndFreesNoAbuser) {
   const Address abuser = Address::of({1});
   EXPECT_EQ(passed(abuser, 50), 5);
   for (uint32_t fake = 0; fake < 1'000'000; ++fake) std::ignore = passed(Address::of({1'000'000 + fake}), 1);
   EXPECT_EQ(passed(abuser, 50), 0);
-  for (uint32_t phone = 2; phone < 10'000; ++phone) ASSERT_EQ(passed(Address::of({phone}), 5), 5);
+  for (uint32_t client = 2; client < 10'000; ++client) ASSERT_EQ(passed(Address::of({client}), 5), 5);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// A phone's connection for tests, and the service that it calls.
+// A client's connection for tests, and the service that it calls.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -24,33 +24,39 @@ struct Call {
   explicit Call(uint32_t number, bool with_timestamps = true)
       : flow{*parse_address(number % 2 == 0 ? "198.51.100.7" : "2001:db8:1::7"), static_cast<uint16_t>(number + 1),
              5222},
-        phone_seq(remix(number)),
+        client_seq(remix(number)),
         server_seq(remix(number) >> 32),
         clock(remix(number) >> 16),
         timestamps(with_timestamps) {}
 
-  [[nodiscard]] Segment from_phone(uint8_t flags = tcp::ack) const {
+  [[nodiscard]] Segment from_client(uint8_t flags = tcp::ack) const {
     Segment segment{
-        flow.phone, test_service.address_for(flow), flow.phone_port, flow.service_port, phone_seq, server_seq, flags};
+        flow.client, test_service.address_for(flow), flow.client_port, flow.service_port, client_seq, server_seq,
+        flags};
     if (timestamps) segment.timestamp = {1, echo};
     return segment;
   }
   [[nodiscard]] Segment from_server(uint8_t flags = tcp::ack) const {
-    Segment segment{
-        test_service.address_for(flow), flow.phone, flow.service_port, flow.phone_port, server_seq, phone_seq, flags};
+    Segment segment{test_service.address_for(flow),
+                    flow.client,
+                    flow.service_port,
+                    flow.client_port,
+                    server_seq,
+                    client_seq,
+                    flags};
     if (timestamps) segment.timestamp = {clock, 1};
     return segment;
   }
 
   // Takes a SYN-ACK.
   void hear_answer(const Packet& answer) {
-    phone_seq = answer.ack;
+    client_seq = answer.ack;
     server_seq = answer.seq + 1;
     echo = answer.timestamp;
   }
 
   Flow flow;
-  uint32_t phone_seq;
+  uint32_t client_seq;
   uint32_t server_seq;
   uint32_t clock;
   uint32_t echo = 0;

@@ -4,8 +4,8 @@
 
 #include "control/changes/draft.hpp"
 #include "control/upgrade/roster.hpp"
-#include "fleet/records/tombstones.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/records/tombstones.hpp"
 #include "unit/edits.hpp"
 
 namespace hover {

@@ -101,7 +101,7 @@ TEST_F(GateHistory, GateThatFetchesLateCausesNoNewEpoch) {
   EXPECT_EQ(controller().set()->version.epoch, 1);
 }
 
-TEST_F(GateHistory, BlindRestoreKeepsTheIdOfAGateThatHasTakenPhones) {
+TEST_F(GateHistory, BlindRestoreKeepsTheIdOfAGateThatHasTakenClients) {
   accepts = true;
   const BackendId id = id_after_blind_restore(true);
   EXPECT_EQ(id, founded_id);

@@ -1,7 +1,7 @@
 // A store starts afresh with its clocks an hour behind, takes requests, and then meets the old store's data.
+#include "fleet/base/text.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/tombstones.hpp"
-#include "fleet/base/text.hpp"
 #include "unit/edits.hpp"
 #include "unit/known_issue.hpp"
 

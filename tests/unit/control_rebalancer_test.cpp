@@ -15,7 +15,7 @@ struct Rebalancing : testing::Test {
   }
   uint32_t& held(size_t backend) { return backends[backend].status.value().connections; }
 
-  // Closed phones dial these backends in turn, or stay away if there are none.
+  // Closed clients dial these backends in turn, or stay away if there are none.
   RebalanceProgress run(const std::vector<size_t>& dialled) {
     for (size_t dials = 0; now < Instant{1h}; now += 1s) {
       const RebalanceProgress progress = rebalancer.renew({"one", 100}, backends, services, now);
@@ -42,7 +42,7 @@ struct Rebalancing : testing::Test {
   Instant now;
 };
 
-TEST_F(Rebalancing, ItEndsAlthoughPhonesComeBackByWeight) {
+TEST_F(Rebalancing, ItEndsAlthoughClientsComeBackByWeight) {
   add(3000);
   add(1000, 2);
   add(0);
@@ -59,7 +59,7 @@ TEST_F(Rebalancing, EachPoolIsEvenedOutByItself) {
   EXPECT_EQ(held(2), 9300);
 }
 
-TEST_F(Rebalancing, PhonesThatStayAwayDoNotLowerTheShares) {
+TEST_F(Rebalancing, ClientsThatStayAwayDoNotLowerTheShares) {
   add(2000);
   add(0);
   EXPECT_EQ(run({}).state, State::even);
@@ -75,7 +75,7 @@ TEST_F(Rebalancing, ItGivesUpIfTheEmptyBackendGetsNobody) {
   EXPECT_FALSE(rebalancer.part_of({1}, now));
 }
 
-TEST_F(Rebalancing, ABackendThatTakesNoPhonesHasNoShare) {
+TEST_F(Rebalancing, ABackendThatTakesNoClientsHasNoShare) {
   add(2000);
   add(0);
   backends[1].health = GateHealth::not_listening;

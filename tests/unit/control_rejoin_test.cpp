@@ -16,8 +16,10 @@ constexpr Duration long_after = 1min;
 
 DiskReport disk(Disk kind, uint64_t sequence, const Founding& cluster = first_cluster) {
   const LogEnd log{1, sequence};
-  return {
-      .member = {.disk = kind, .log = log}, .position = {cluster, sequence, log}, .intact = true, .charter = {cluster}};
+  return {.member = {.disk = kind, .log = log},
+          .position = {cluster, sequence, log},
+          .intact = true,
+          .term_record = {cluster}};
 }
 
 Trio numbered(Trio trio) {
@@ -56,10 +58,10 @@ Start choice(const Trio& trio, size_t member, unsigned present = 7, Duration wai
   return choose_start(seen_by(trio, member, present), waited);
 }
 
-void take_up(DiskReport& report, const Charter& charter) {
+void take_up(DiskReport& report, const TermRecord& term_record) {
   report.member = {.address = report.member.address, .disk = Disk::proven, .founding = true};
-  report.position = charter.origin;
-  report.charter = charter;
+  report.position = term_record.origin;
+  report.term_record = term_record;
 }
 
 TEST(Rejoin, DoubtfulDiskNeverVotesInItsOldCluster) {
@@ -78,10 +80,10 @@ TEST(Rejoin, FoundingNeedsEveryDiskOrTwoProvenOnesAndBeginsWithTheLongestChain) 
       const Reports reports = seen_by(trio, 0, present);
       const auto proven = std::ranges::count(reports, Disk::proven, [](const auto& one) { return one.member.disk; });
       EXPECT_EQ(choice(trio, 0, present) == Start::found, present == 7 || proven == 2);
-      const Charter charter = draw_charter(reports, 5);
+      const TermRecord term_record = draw_term_record(reports, 5);
       for (const DiskReport& one : reports) {
-        EXPECT_GE(charter.origin.sequence, one.position.sequence);
-        EXPECT_GT(charter.cluster, one.charter.cluster);
+        EXPECT_GE(term_record.origin.sequence, one.position.sequence);
+        EXPECT_GT(term_record.cluster, one.term_record.cluster);
       }
     }
   }
@@ -94,9 +96,9 @@ TEST(Rejoin, ThreeControllersThatAnswerAlwaysMeetInOneCluster) {
     };
     EXPECT_EQ(choice(trio, 0, 7, 0s) == Start::found, count(Disk::proven) < 2) << "two proven disks get their chance";
     EXPECT_NE(choice(trio, 1, 7, 0s), Start::found);
-    const Charter charter = draw_charter(seen_by(trio, 0), 5);
-    EXPECT_EQ(charter.lossy, count(Disk::empty) == 2);
-    take_up(trio[0], charter);
+    const TermRecord term_record = draw_term_record(seen_by(trio, 0), 5);
+    EXPECT_EQ(term_record.lossy, count(Disk::empty) == 2);
+    take_up(trio[0], term_record);
     EXPECT_EQ(choice(trio, 0, 7, 0s), Start::resume);
     EXPECT_EQ(choice(trio, 1, 7, 0s), Start::follow);
     EXPECT_EQ(choice(trio, 2, 7, 0s), Start::follow);
@@ -105,24 +107,24 @@ TEST(Rejoin, ThreeControllersThatAnswerAlwaysMeetInOneCluster) {
 
 TEST(Rejoin, FoundingThatTheOldClusterHasOvertakenIsNotFollowed) {
   Trio trio = numbered({disk(Disk::proven, 3), disk(Disk::proven, 3), disk(Disk::proven, 3)});
-  take_up(trio[0], draw_charter(seen_by(trio, 0), 5));
+  take_up(trio[0], draw_term_record(seen_by(trio, 0), 5));
   trio[1].position.sequence = 4;
   trio[2] = numbered({})[2];
-  EXPECT_FALSE(open_charter(seen_by(trio, 1)));
-  EXPECT_FALSE(open_charter(seen_by(trio, 2)));
+  EXPECT_FALSE(open_term_record(seen_by(trio, 1)));
+  EXPECT_FALSE(open_term_record(seen_by(trio, 2)));
   EXPECT_EQ(choice(trio, 2, 0b101), Start::wait) << "nor by one that has forgotten, without the disk that remembers";
-  EXPECT_EQ(draw_charter(seen_by(trio, 0), 6).origin.sequence, 4);
+  EXPECT_EQ(draw_term_record(seen_by(trio, 0), 6).origin.sequence, 4);
 }
 
 TEST(Rejoin, LaterClusterOutranksALongerChain) {
   const Trio trio = numbered({disk(Disk::unproven, 90), disk(Disk::unproven, 2, {2, 5, 77}), disk(Disk::unproven, 90)});
-  EXPECT_EQ(draw_charter(seen_by(trio, 0), 6).origin.sequence, 2);
+  EXPECT_EQ(draw_term_record(seen_by(trio, 0), 6).origin.sequence, 2);
 }
 
 TEST(Rejoin, LineBegunWithoutOneControllerOutranksWhatThatOneComesBackWith) {
-  const Founding blind = draw_charter(seen_by(numbered({}), 0, 0b011), 5).cluster;
+  const Founding blind = draw_term_record(seen_by(numbered({}), 0, 0b011), 5).cluster;
   const Trio trio = numbered({DiskReport{}, disk(Disk::unproven, 2, blind), disk(Disk::proven, 90, {40, 9, 77})});
-  EXPECT_EQ(draw_charter(seen_by(trio, 0), 6).origin.sequence, 2);
+  EXPECT_EQ(draw_term_record(seen_by(trio, 0), 6).origin.sequence, 2);
 }
 
 TEST(Rejoin, NothingIsFoundedBesideAQuorumOrAmongDifferentListsOfControllers) {

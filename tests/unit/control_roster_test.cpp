@@ -113,7 +113,7 @@ TEST_F(Changes, IdsGoOldAddressThenUnusedThenRemovedThenAbandoned) {
 }
 
 // Each day replaces all 10,000 hosts, in four steps that add before they remove, and 20 of them have crashed.
-// Phones give up on a crashed host within hours. Its id must rest far longer, for as long as the fleet runs.
+// Clients give up on a crashed host within hours. Its id must rest far longer, for as long as the fleet runs.
 TEST_F(Changes, CrashedHostsIdRestsForMonthsThroughAYearOfDeploys) {
   constexpr uint32_t fleet = 10'000;
   constexpr uint32_t step = 2500;

@@ -4,10 +4,10 @@
 #include "control/changes/last_server.hpp"
 #include "control/drain/service_removals.hpp"
 #include "daemon/controller/api/api_requests.hpp"
-#include "fleet/set/pool_doors.hpp"
-#include "fleet/records/tombstones.hpp"
-#include "fleet/set/service_text.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/records/tombstones.hpp"
+#include "fleet/set/pool_doors.hpp"
+#include "fleet/set/service_text.hpp"
 #include "unit/edits.hpp"
 
 namespace hover {

@@ -1,6 +1,6 @@
 // What the store does when it is full, and when a retry comes late.
-#include "fleet/records/tombstones.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/records/tombstones.hpp"
 #include "unit/edits.hpp"
 #include "unit/known_issue.hpp"
 

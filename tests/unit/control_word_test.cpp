@@ -3,7 +3,7 @@
 
 #include "balancer/uplink.hpp"
 #include "control/changes/draft.hpp"
-#include "control/drain/warrant.hpp"
+#include "control/drain/permit_scope.hpp"
 #include "fleet/messages/closing_services.hpp"
 #include "gate/standing.hpp"
 #include "unit/control_rig.hpp"
@@ -311,7 +311,7 @@ TEST_P(Word, DrainOutlastsARebootAndNoOlderSetUndoesIt) {
   EXPECT_EQ(host().member.version(), controller().set()->version);
 }
 
-TEST_P(Word, DrainsAgeOutlastsTheProcessButOnlyHearsayBringsItAcrossAReboot) {
+TEST_P(Word, DrainsAgeOutlastsTheProcessButOnlyGossipBringsItAcrossAReboot) {
   change(Op::drain);
   run(20s);
   EXPECT_NEAR(boot(backend, host().disk).member.drain_age(now).milliseconds, 21'000, 500);
@@ -352,8 +352,8 @@ TEST_P(DatedWord, GateLearnsOfControllersThatItsFileLacks) {
   EXPECT_TRUE(host().closed) << "only a controller can tell it that it has left";
 }
 
-TEST(Warrant, AHeldDrainSparesLiveConnectionsButNotThoseOfABootThatIsOver) {
-  const Warrant held{.is_withheld = true, .drain = 5};
+TEST(PermitScope, AHeldDrainSparesLiveConnectionsButNotThoseOfABootThatIsOver) {
+  const PermitScope held{.is_withheld = true, .drain = 5};
   EXPECT_FALSE(held.allows({.gate = backend, .drain = 5, .deadline_s = 60}));
   EXPECT_TRUE(held.allows({.gate = backend, .drain = 77, .deadline_s = DrainQuestion::of_boot}));
 }

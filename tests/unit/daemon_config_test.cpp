@@ -2,8 +2,8 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "os/text_file.hpp"
 #include "os/sockets/udp.hpp"
+#include "os/text_file.hpp"
 #include "unit/scratch_fleet.hpp"
 
 namespace hover {

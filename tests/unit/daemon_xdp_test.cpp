@@ -30,7 +30,7 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
     for (uint32_t stranger = 1000; stranger < 1100; ++stranger) calls.emplace_back(stranger).echo = stranger;
     for (size_t i = 0; i < 20; ++i) {
       calls[i].echo += 5;  // A middlebox.
-      send(0, calls[i].from_phone());
+      send(0, calls[i].from_client());
     }
     backends[6].machine.reset();
     cut(balancer_address(0), backend_address(7));
@@ -60,7 +60,7 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
     Label label;
     const bool is_gates_reply = source && read_label(payload.data(), end, label) == Drop::none &&
                                 label.leg == Leg::reply && verdict.reason != Drop::untrusted_source;
-    if (for_the_host || needs_a_route || is_gates_reply || verdict.errand != Errand::none) {
+    if (for_the_host || needs_a_route || is_gates_reply || verdict.slow_task != SlowTask::none) {
       ASSERT_EQ(action, XDP_PASS);
       ASSERT_EQ(frame, sent);
     } else if (verdict.reason != Drop::none) {
@@ -81,7 +81,7 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
 
   Bytes draw_packet() {
     Segment segment =
-        calls[random() % calls.size()].from_phone(std::array{tcp::ack, tcp::ack, tcp::syn, tcp::rst}[random() % 4]);
+        calls[random() % calls.size()].from_client(std::array{tcp::ack, tcp::ack, tcp::syn, tcp::rst}[random() % 4]);
     segment.payload.resize(random() % 200);
     if (random() % 8 == 0)
       segment.options = {tcp_option::mss, 4, 5, 0, tcp_option::nop, tcp_option::timestamp, 10, 0, 0, 0, 1, 1, 2, 3, 4};
@@ -146,7 +146,7 @@ TEST_F(Xdp, BothEnginesPlaceOtherServicesSynsAlike) {
     }
   }
   for (int i = 0; i < 4'000; ++i) {
-    Segment segment = calls[random() % calls.size()].from_phone(random() % 4 == 0 ? tcp::ack : tcp::syn);
+    Segment segment = calls[random() % calls.size()].from_client(random() % 4 == 0 ? tcp::ack : tcp::syn);
     segment.destination = next_to(segment.destination, random() % 3);
     segment.destination_port = 80 + random() % 2;
     ASSERT_NO_FATAL_FAILURE(compare(random() % 2 == 0 ? router : Ipv4{}, build_segment(segment))) << "packet " << i;
@@ -181,7 +181,7 @@ void change_placing(Tables& tables, uint32_t slot, uint32_t dice) {
 TEST_F(Xdp, BothEnginesPlaceNewSynsAndTheirCopiesAlikeWhileTheTableChanges) {
   const LiveTable live = LiveTable::unpack(tables.live_table.get());
   for (uint32_t i = 0; i < 20'000; ++i) {
-    const Bytes syn = build_segment(Call(5'000 + i + random() % 4).from_phone(tcp::syn));
+    const Bytes syn = build_segment(Call(5'000 + i + random() % 4).from_client(tcp::syn));
     Packet packet;
     ASSERT_EQ(parse(syn.data(), syn.data() + syn.size(), packet), Drop::none);
     const uint32_t slot = scale(hash_flow(tables.key, packet.inbound_flow()).high(), live.size);
@@ -198,7 +198,7 @@ TEST_F(Xdp, BothEnginesPlaceNewSynsAndTheirCopiesAlikeWhileTheTableChanges) {
 TEST_F(Xdp, ASickPathsRemedyHoldsUntilItIsLifted) {
   const auto port_taken = [&](uint64_t swaps, Ipv4 relay, bool splits) {
     for (uint32_t gate = 0; gate < 8; ++gate) tables.paths.set_remedy(backend_id(gate), swaps, relay, splits);
-    Segment segment = Call(7'000).from_phone(tcp::syn);
+    Segment segment = Call(7'000).from_client(tcp::syn);
     segment.payload.resize(largest_small_packet);
     Bytes frame = in_ethernet(build_segment(segment));
     return run(frame) == XDP_TX ? load16(&frame[34]) : 0;
@@ -216,7 +216,7 @@ TEST_F(Xdp, FakeAcksAndResetsDieThereBeyondTheBestEffortBudget) {
   for (uint32_t i = 0; i < 20'000; ++i) {
     Call fake(5'000 + i, i % 4 < 2);
     fake.echo = random();
-    compare(router, build_segment(fake.from_phone(i % 3 == 0 ? tcp::rst : tcp::ack)));
+    compare(router, build_segment(fake.from_client(i % 3 == 0 ? tcp::rst : tcp::ack)));
   }
   EXPECT_LE(actions[XDP_PASS], budget + 5);
   EXPECT_LE(actions[XDP_TX], 15);  // 8 ids in 16,384 match one of 10,000 timestamps each.
@@ -229,11 +229,11 @@ TEST_F(Xdp, InAnOverloadOnlyAFirstSynIsLost) {
     return run(frame);
   };
   for (const uint32_t number : {7'000, 7'001}) {
-    EXPECT_EQ(action_for(Call(number).from_phone(tcp::syn)), XDP_DROP);
-    EXPECT_EQ(action_for(Call(number).from_phone(tcp::syn)), XDP_TX);
+    EXPECT_EQ(action_for(Call(number).from_client(tcp::syn)), XDP_DROP);
+    EXPECT_EQ(action_for(Call(number).from_client(tcp::syn)), XDP_TX);
   }
   EXPECT_EQ(engine.counts().drops[Drop::first_syn], 2);
-  const auto is_forwarded = [&](const Call& call) { return action_for(call.from_phone()) == XDP_TX; };
+  const auto is_forwarded = [&](const Call& call) { return action_for(call.from_client()) == XDP_TX; };
   const auto in_overload = std::ranges::count_if(calls, is_forwarded);
   tables.syn_sieve.set_shed_part(0);
   EXPECT_EQ(in_overload, std::ranges::count_if(calls, is_forwarded));
@@ -241,17 +241,17 @@ TEST_F(Xdp, InAnOverloadOnlyAFirstSynIsLost) {
 }
 
 TEST_F(Xdp, TheHostsOwnTrafficAndOversizedPacketsPassUp) {
-  Segment large = calls[50].from_phone();
+  Segment large = calls[50].from_client();
   large.payload.resize(1'448);
   for (const Bytes& ip :
        {in_udp(router, balancer_address(0), {1, 2, 3}, data_port + 1),
-        in_udp(router, balancer_address(1), build_segment(calls[50].from_phone())), build_segment(large)}) {
+        in_udp(router, balancer_address(1), build_segment(calls[50].from_client())), build_segment(large)}) {
     Bytes frame = in_ethernet(ip);
     EXPECT_EQ(run(frame), XDP_PASS);
   }
 }
 
-TEST_F(Xdp, ACongestionMarkOnTheTunnelReachesThePhonesPacket) {
+TEST_F(Xdp, ACongestionMarkOnTheTunnelReachesTheClientsPacket) {
   constexpr size_t inner_at = 14 + tunnel_overhead;
   const auto marked = [](Bytes ip, uint8_t ecn) {
     ip[1] |= ip[0] >> 4 == 4 ? ecn : ecn << 4;
@@ -262,7 +262,7 @@ TEST_F(Xdp, ACongestionMarkOnTheTunnelReachesThePhonesPacket) {
   constexpr uint8_t dropped = 4;
   constexpr uint8_t outcomes[4][4] = {{0, 0, 0, dropped}, {1, 1, 1, 3}, {2, 1, 2, 3}, {3, 3, 3, 3}};
   for (const bool ipv6 : {false, true}) {
-    const Bytes packet = build_segment(Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn));
+    const Bytes packet = build_segment(Call(ipv6 ? 7'001 : 7'000).from_client(tcp::syn));
     for (uint8_t fields = 0; fields < 16; ++fields) {
       const uint8_t inner = fields / 4;
       const uint8_t outer = fields % 4;
@@ -281,7 +281,7 @@ TEST_F(Xdp, OnAVirtualLinkOnlyAnUnfinishedChecksumPassesUp) {
   exits_in(on_veth.map_pulse()).assume_one_router(0, router_mac);
   std::ranges::copy(memory.bytes(), its_memory.bytes().begin());
   for (const auto& [ipv6, size] : {std::pair{false, 0}, {true, 0}, {false, 1}, {true, 77}, {false, 1301}}) {
-    Segment segment = Call(ipv6 ? 7'001 : 7'000).from_phone(tcp::syn);
+    Segment segment = Call(ipv6 ? 7'001 : 7'000).from_client(tcp::syn);
     segment.payload.resize(size);
     std::ranges::generate(segment.payload, std::ref(random));
     Bytes packet = build_segment(segment);
@@ -304,7 +304,7 @@ TEST_F(Xdp, OnAVirtualLinkOnlyAnUnfinishedChecksumPassesUp) {
 }
 
 TEST_F(Xdp, ARouterMayFragmentALargePacket) {
-  Segment large = calls[50].from_phone();
+  Segment large = calls[50].from_client();
   large.payload.resize(1'300);
   std::set<uint16_t> identifications;
   for (int i = 0; i < 10; ++i) {
@@ -372,7 +372,7 @@ TEST_F(XdpHellos, OnlyNeighboursAndKnownRoutersAreAnswered) {
 TEST_F(XdpHellos, WhatASwitchFloodsForAnotherHostIsLeftAlone) {
   for (Exits::Card& card : pulse.exits.cards) card.mac.set(0x0700'0000'0002);
   EXPECT_EQ(ask(), std::nullopt);
-  Bytes frame = in_ethernet(build_segment(Call(7'000).from_phone(tcp::syn)));
+  Bytes frame = in_ethernet(build_segment(Call(7'000).from_client(tcp::syn)));
   EXPECT_EQ(run(frame), XDP_PASS);
   std::ranges::copy(Bytes{2, 0, 0, 0, 0, 7}, frame.begin());
   EXPECT_EQ(run(frame), XDP_TX);
@@ -390,7 +390,7 @@ struct XdpVlans : XdpHellos {
     return frame;
   }
 
-  Bytes segment = in_ethernet(build_segment(calls[50].from_phone()));
+  Bytes segment = in_ethernet(build_segment(calls[50].from_client()));
 };
 
 TEST_F(XdpVlans, AFrameLeavesWithTheTagOfItsRouteWhateverItCameWith) {
@@ -444,7 +444,7 @@ struct XdpLostHellos : XdpHellos {
     return count;
   }
 
-  Bytes syn = build_segment(Call(7'000).from_phone(tcp::syn));
+  Bytes syn = build_segment(Call(7'000).from_client(tcp::syn));
 };
 
 TEST_F(XdpLostHellos, ANeighboursOtherFramesStandInWhileTheBalancerIsReady) {
@@ -508,26 +508,26 @@ TEST_F(XdpHellos, AnIpv6AnswerHasItsChecksum) {
 }
 
 TEST_F(Xdp, AJumboFrameInSeveralBuffersPassesUp) {
-  Segment jumbo = calls[50].from_phone();
+  Segment jumbo = calls[50].from_client();
   jumbo.payload.resize(8'000);
   Bytes frame = in_ethernet(build_segment(jumbo));
   EXPECT_EQ(run(frame), XDP_PASS);
 }
 
 TEST_F(Xdp, AProgramThatOnlyDropsStillNoticesThatItsLeaseHasEnded) {
-  Bytes forwarded = in_ethernet(build_segment(Call(7'000).from_phone(tcp::syn)));
+  Bytes forwarded = in_ethernet(build_segment(Call(7'000).from_client(tcp::syn)));
   ASSERT_EQ(run(forwarded), XDP_TX);
   tables.lease_ns.set(1);
   size_t dropped = 0;
   for (int i = 0; i < 10'000; ++i) {
-    Bytes untrusted = in_ethernet(in_udp(Ipv4{77}, balancer_address(0), build_segment(calls[0].from_phone())));
+    Bytes untrusted = in_ethernet(in_udp(Ipv4{77}, balancer_address(0), build_segment(calls[0].from_client())));
     dropped += run(untrusted) == XDP_DROP ? 1 : 0;
   }
   EXPECT_LT(dropped, 256);
 }
 
 TEST_F(Xdp, AProgramWhoseLeaseHasEndedStandsAside) {
-  Bytes frame = in_ethernet(build_segment(Call(7'000).from_phone(tcp::syn)));
+  Bytes frame = in_ethernet(build_segment(Call(7'000).from_client(tcp::syn)));
   tables.lease_ns.set(1);
   EXPECT_EQ(run(frame), XDP_PASS);
   renew_lease(tables);

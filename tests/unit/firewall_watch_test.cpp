@@ -26,7 +26,7 @@ struct FirewallRules : ::testing::Test {
   Instant time;
 };
 
-TEST_F(FirewallRules, ThoseThatCannotCountAPhonesSynsAreNoLimit) {
+TEST_F(FirewallRules, ThoseThatCannotCountAClientsSynsAreNoLimit) {
   EXPECT_FALSE(may_limit());
   for (const char* rule : {"ct state established counter accept", "limit rate 3/minute counter log",
                            "ip protocol icmp limit rate 5/second accept", "udp dport 5222 limit rate 5/second accept",

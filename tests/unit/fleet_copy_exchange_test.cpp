@@ -100,8 +100,8 @@ TEST_F(CopyExchange, AChangeToAFullServiceCostsAFewPagesToSendAndToStore) {
   store.add(gate_address, 16'000);
   publish();
   run(1s);
-  HoldingsFile file;
-  Bytes disk = file.next(balancer.exchange.holdings()).bytes;
+  SavedStateFile file;
+  Bytes disk = file.next(balancer.exchange.saved_state()).bytes;
 
   store.drain({7'777});
   publish();
@@ -113,13 +113,14 @@ TEST_F(CopyExchange, AChangeToAFullServiceCostsAFewPagesToSendAndToStore) {
   EXPECT_EQ(gate.exchange.version(), controller.exchange.version());
   EXPECT_LT(std::max(balancer.bytes_received, gate.bytes_received), 2'500U);
 
-  const auto [replaces, frame] = file.next(balancer.exchange.holdings());
+  const auto [replaces, frame] = file.next(balancer.exchange.saved_state());
   EXPECT_FALSE(replaces);
   EXPECT_LT(frame.size(), 2'500U);
   disk.insert(disk.end(), frame.begin(), frame.end());
-  EXPECT_EQ(load_holdings(disk, keys.set).copies.at(0)->version.counter, 2U);
+  EXPECT_EQ(load_saved_state(disk, keys.set).copies.at(0)->version.counter, 2U);
   disk.pop_back();
-  EXPECT_EQ(load_holdings(disk, keys.set).copies.at(0)->version.counter, 1U) << "after a power cut in the last write";
+  EXPECT_EQ(load_saved_state(disk, keys.set).copies.at(0)->version.counter, 1U)
+      << "after a power cut in the last write";
 }
 
 TEST_F(CopyExchange, AGateFetchesEveryServiceButNoBlocks) {
@@ -130,7 +131,7 @@ TEST_F(CopyExchange, AGateFetchesEveryServiceButNoBlocks) {
   store.ask(make_bundles(PrefixList::blocked, blocks, 1, store.date()));
   publish();
   run(1s);
-  const SharedCopy held = load_holdings(store_holdings(gate.exchange.holdings()), keys.set).copies.at(0);
+  const SharedCopy held = load_saved_state(store_saved_state(gate.exchange.saved_state()), keys.set).copies.at(0);
   EXPECT_EQ(held->version, controller.exchange.version());
   EXPECT_EQ(held->records.rows().size(), 42U);
   EXPECT_EQ(backends_of(held->records, "s70"), backends_of(store.records, "s70"));
@@ -171,14 +172,14 @@ TEST_F(CopyExchange, ALostChangeIsKeptAndOfferedThroughABalancerUntilTheStoreHas
   const Scope scope{{fleet_document(), service_document(default_name)}};
   const SharedCopy narrowed =
       std::make_shared<SignedCopy>(SignedCopy{whole->head, whole->version, whole->records, scope});
-  gate.exchange.adopt(load_holdings(store_holdings(view_of(narrowed, default_name)), keys.set));
+  gate.exchange.adopt(load_saved_state(store_saved_state(view_of(narrowed, default_name)), keys.set));
   ASSERT_FALSE(gate.exchange.copies().at(0)->records.is_whole());
 
   store = store.recovered();
   publish();
   run(3s);
   EXPECT_EQ(gate.exchange.version(), controller.exchange.version());
-  EXPECT_EQ(load_holdings(store_holdings(gate.exchange.holdings()), keys.set).copies.size(), 2U);
+  EXPECT_EQ(load_saved_state(store_saved_state(gate.exchange.saved_state()), keys.set).copies.size(), 2U);
   take_offers();
   EXPECT_TRUE(store.member(gate_address).is_held);
   run(1s);
@@ -260,7 +261,7 @@ TEST_F(CopyExchange, AnUnsignedCopyIsNotTaken) {
   controller.exchange.adopt(store.copy(SigningKey{{10}}));
   run(1s);
   EXPECT_FALSE(balancer.exchange.set());
-  EXPECT_EQ(load_holdings(store_holdings(controller.exchange.holdings()), keys.set), Holdings());
+  EXPECT_EQ(load_saved_state(store_saved_state(controller.exchange.saved_state()), keys.set), SavedState());
 }
 
 }  // namespace

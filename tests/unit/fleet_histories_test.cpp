@@ -52,7 +52,7 @@ TEST_F(Recovered, ALiveGateKeepsAContestedIdAndNoPacketStrays) {
   const size_t before = arrivals();
   for (Call& call : calls) {
     const uint32_t stamp = call.echo;
-    for (const size_t balancer : {0, 1}) EXPECT_EQ(send(balancer, call.from_phone()), call.backend);
+    for (const size_t balancer : {0, 1}) EXPECT_EQ(send(balancer, call.from_client()), call.backend);
     reply(call);
     EXPECT_EQ(call.echo, stamp);
   }
@@ -75,7 +75,7 @@ TEST_F(Recovered, ABalancerLearnsAKeptIdWhileItsGatesProcessIsDown) {
   announce(store);
   start_balancer(1, false);
   run_for(5s);
-  for (const Call& call : calls) EXPECT_EQ(send(1, call.from_phone()), call.backend);
+  for (const Call& call : calls) EXPECT_EQ(send(1, call.from_client()), call.backend);
 }
 
 TEST_F(Recovered, ConnectionsWithAContestedIdGoOnWhileBothGatesProcessesAreDown) {
@@ -92,7 +92,7 @@ TEST_F(Recovered, ConnectionsWithAContestedIdGoOnWhileBothGatesProcessesAreDown)
 
   for (const size_t gate : {0, 1}) backends[gate].is_deaf = backends[gate].answers_knocks = true;
   run_for(3s);
-  const auto hangs = [&](const Call& call) { return send(1, call.from_phone()) != call.backend; };
+  const auto hangs = [&](const Call& call) { return send(1, call.from_client()) != call.backend; };
   EXPECT_EQ(std::ranges::count_if(calls, hangs), 0);
 }
 

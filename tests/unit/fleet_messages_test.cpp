@@ -1,9 +1,9 @@
 // Messages can gain fields and types, and all fit their datagrams.
 #include <gtest/gtest.h>
 
+#include "fleet/base/release.hpp"
 #include "fleet/channel/channel.hpp"
 #include "fleet/channel/message_body.hpp"
-#include "fleet/base/release.hpp"
 #include "fuzz/field_filler.hpp"
 
 namespace hover {
@@ -104,10 +104,10 @@ TEST_F(Messages, TheLongestFindingsFitBesideAnyCheckup) {
   auto answer = widest<PollAnswer>();
   answer.checkup = {release(), std::vector(2 * Service::max_ports, widest<Ailment>()), widest<Sealing>()};
   answer.status.served.resize(2 * Service::max_ports);
-  answer.findings.value().testators.resize(GateFindings::max_testators, bob);
+  answer.findings.value().list_senders.resize(GateFindings::max_list_senders, bob);
   EXPECT_EQ(carry(answer).size(), 1);
   auto poll = widest<Poll>();
-  poll.soundings.resize(Sounding::max_asked, widest<Sounding>());
+  poll.readiness_probes.resize(ReadinessProbe::max_asked, widest<ReadinessProbe>());
   EXPECT_EQ(carry(poll).size(), 1);
 }
 
@@ -123,8 +123,8 @@ TEST_F(Messages, TheLongestOfEveryPartArrivesWholeInSeveralDatagrams) {
   status.served_doors.value().doors.resize(ServedDoors::max_doors, widest<ServedDoors::Entry>());
   auto answers = widest<Answers>();
   answers.lookups.resize(500, widest<LookupAnswer>());
-  answers.phone_found.value().phone_ports.resize(PhoneFound::max_claimants);
-  answers.phone_found.value().gates.resize(PhoneFound::max_claimants);
+  answers.client_found.value().client_ports.resize(ClientFound::max_claimants);
+  answers.client_found.value().gates.resize(ClientFound::max_claimants);
 
   for (const Message& whole :
        std::vector<Message>{status, answers, Query{.lookups = std::vector(500, widest<Lookup>())}}) {

@@ -26,7 +26,7 @@ TEST_F(Trust, AGatesKeysDoNotLetItSpeakAsABalancer) {
 
 TEST_F(Trust, ATunnelledPacketNeedsMoreThanABalancersAddress) {
   Outbox keyless;
-  keyless.send({.next_hop = backend_address(0)}, build_segment(Call(1, true).from_phone(tcp::syn)));
+  keyless.send({.next_hop = backend_address(0)}, build_segment(Call(1, true).from_client(tcp::syn)));
   KNOWN_ISSUE("Trust", EXPECT_EQ(backends[0].host.take_in(balancer_address(0), keyless.packets.front().bytes).action,
                                  Action::drop));
 }

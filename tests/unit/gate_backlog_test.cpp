@@ -1,4 +1,4 @@
-// A gate that has fallen behind, as an heir does in a lost zone, must still answer live phones' lookups.
+// A gate that has fallen behind, as an heir does in a lost zone, must still answer live clients' lookups.
 #include "daemon/gate/inbox.hpp"
 #include "fleet/base/text.hpp"
 #include "unit/small_fleet.hpp"

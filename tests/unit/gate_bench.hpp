@@ -1,4 +1,4 @@
-// A backend that a test can send packets to, whether its host is a model or the real kernel, and a phone that does so.
+// A backend that a test can send packets to, whether its host is a model or the real kernel, and a client that does so.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -125,14 +125,14 @@ inline Offer offer_in(ByteView syn) {
 }
 
 // Sends what its test tells it to, through no balancer. It checks the checksum of all that it hears.
-struct Phone : Call {
-  Phone(Bench& its_bench, uint32_t number, bool with_timestamps = true)
+struct Client : Call {
+  Client(Bench& its_bench, uint32_t number, bool with_timestamps = true)
       : Call(number, with_timestamps), bench(its_bench) {}
 
   [[nodiscard]] FlowHash hash() const { return hash_flow(bench.tables().key, flow); }
-  [[nodiscard]] bool is_ipv4() const { return flow.phone.is_ipv4(); }
+  [[nodiscard]] bool is_ipv4() const { return flow.client.is_ipv4(); }
 
-  // As if the last answer to its 5-tuple were so old that another phone's SYN may have one.
+  // As if the last answer to its 5-tuple were so old that another client's SYN may have one.
   void wait_out_answer() const {
     SynRow& row = bench.view().syns(hash());
     const uint64_t now_ms = bench.clock_ms();
@@ -141,10 +141,10 @@ struct Phone : Call {
       row.change(held, held.in(held.state(), now_ms - 4000));
   }
 
-  // The next phone that a NAT gives this 5-tuple.
-  [[nodiscard]] Phone successor(uint32_t later_by = 1'000'000'000) const {
-    Phone next = *this;
-    next.phone_seq += later_by;
+  // The next client that a NAT gives this 5-tuple.
+  [[nodiscard]] Client successor(uint32_t later_by = 1'000'000'000) const {
+    Client next = *this;
+    next.client_seq += later_by;
     next.echo = 0;
     return next;
   }
@@ -156,7 +156,7 @@ struct Phone : Call {
     return segment;
   }
   [[nodiscard]] Segment next(std::string_view text = {}, uint8_t flags = tcp::ack) const {
-    Segment segment = from_phone(flags);
+    Segment segment = from_client(flags);
     segment.window = 1000;
     segment.payload.assign(text.begin(), text.end());
     return segment;
@@ -175,11 +175,11 @@ struct Phone : Call {
   Fate send(const Segment& segment, const Label& label = {}) { return send(build_segment(segment), label); }
   Fate say(std::string_view text, uint8_t flags = tcp::ack) {
     const Fate fate = send(next(text, flags));
-    phone_seq += text.size() + (flags & tcp::fin);
+    client_seq += text.size() + (flags & tcp::fin);
     return fate;
   }
 
-  // What the backend has sent it since the last call. Bounces and other phones' packets are lost.
+  // What the backend has sent it since the last call. Bounces and other clients' packets are lost.
   std::vector<Packet> hear() {
     std::vector<Packet> packets;
     for (Bytes& bytes : bench.take_sent()) {
@@ -228,9 +228,9 @@ struct Phone : Call {
     icmp.insert(icmp.begin(),
                 {static_cast<uint8_t>(is_ipv4() ? 3 : 2), static_cast<uint8_t>(is_ipv4() ? 4 : 0), 0, 0, 0, 0, 0, 0});
     store16(&icmp[6], mtu);
-    const uint32_t pseudo = pseudo_header_sum(flow.phone, quoted.source, protocol::icmpv6, icmp.size());
+    const uint32_t pseudo = pseudo_header_sum(flow.client, quoted.source, protocol::icmpv6, icmp.size());
     store16(&icmp[2], checksum(add_words(is_ipv4() ? 0 : pseudo, icmp.data(), icmp.size())));
-    return build_ip(flow.phone, quoted.source, is_ipv4() ? protocol::icmp : protocol::icmpv6, icmp);
+    return build_ip(flow.client, quoted.source, is_ipv4() ? protocol::icmp : protocol::icmpv6, icmp);
   }
 
   Bench& bench;
@@ -239,12 +239,12 @@ struct Phone : Call {
 };
 
 // Plays `story` in both families, with and without timestamps, each time with a fresh gate and a 5-tuple of its own.
-inline void for_each_phone(Bench& bench, auto story) {
+inline void for_each_client(Bench& bench, auto story) {
   for (uint32_t kind = 0; kind < 4; ++kind) {
     bench.begin();
-    Phone phone(bench, 40'000 + 100 * kind + kind % 2, kind < 2);
-    SCOPED_TRACE(fmt::format("IPv{}, {} timestamps", phone.is_ipv4() ? 4 : 6, phone.timestamps ? "with" : "no"));
-    story(phone, bench);
+    Client client(bench, 40'000 + 100 * kind + kind % 2, kind < 2);
+    SCOPED_TRACE(fmt::format("IPv{}, {} timestamps", client.is_ipv4() ? 4 : 6, client.timestamps ? "with" : "no"));
+    story(client, bench);
   }
 }
 

@@ -8,7 +8,7 @@ namespace hover::testing {
 
 struct Case {
   const char* name;
-  void (*play)(Phone& phone, Bench& bench);
+  void (*play)(Client& client, Bench& bench);
 
   friend std::ostream& operator<<(std::ostream& out, const Case& one) { return out << one.name; }
 };
@@ -27,22 +27,22 @@ inline std::vector<Notice::Kind> notices(Bench& bench) {
   return kinds;
 }
 
-inline void expect_stamp(const Phone& phone, const Packet& packet) {
-  ASSERT_EQ(packet.timestamp_at != 0, phone.timestamps);
-  if (!phone.timestamps) return;
-  EXPECT_TRUE(Stamp::is_one(packet.timestamp, phone.hash()));
-  EXPECT_EQ(Stamp::read(packet.timestamp, phone.hash()).backend, Bench::id);
+inline void expect_stamp(const Client& client, const Packet& packet) {
+  ASSERT_EQ(packet.timestamp_at != 0, client.timestamps);
+  if (!client.timestamps) return;
+  EXPECT_TRUE(Stamp::is_one(packet.timestamp, client.hash()));
+  EXPECT_EQ(Stamp::read(packet.timestamp, client.hash()).backend, Bench::id);
 }
 
-inline void expect_conversation(Phone& phone, Bench& bench) {
-  const std::string before = bench.received(phone.flow);
-  EXPECT_EQ(phone.say("ping"), delivered);
-  EXPECT_EQ(bench.received(phone.flow), before + "ping");
-  bench.write(phone.flow, "pong");
-  const Packet pong = phone.listen();
-  EXPECT_EQ(std::tuple(pong.payload_size(), pong.ack), std::tuple(4, phone.phone_seq));
-  EXPECT_EQ(phone.say(""), delivered);
-  EXPECT_EQ(bench.socket(phone.flow).send_unacked, phone.server_seq);
+inline void expect_conversation(Client& client, Bench& bench) {
+  const std::string before = bench.received(client.flow);
+  EXPECT_EQ(client.say("ping"), delivered);
+  EXPECT_EQ(bench.received(client.flow), before + "ping");
+  bench.write(client.flow, "pong");
+  const Packet pong = client.listen();
+  EXPECT_EQ(std::tuple(pong.payload_size(), pong.ack), std::tuple(4, client.client_seq));
+  EXPECT_EQ(client.say(""), delivered);
+  EXPECT_EQ(bench.socket(client.flow).send_unacked, client.server_seq);
 }
 
 }  // namespace hover::testing

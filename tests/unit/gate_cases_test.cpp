@@ -7,18 +7,18 @@ namespace hover::testing {
 
 TEST_P(GateCase, InTheModel) {
   ModelBench bench;
-  for_each_phone(bench, GetParam().play);
+  for_each_client(bench, GetParam().play);
 }
 
 TEST_P(GateCase, InTheKernel) {
   KernelBench bench;
-  for_each_phone(bench, GetParam().play);
+  for_each_client(bench, GetParam().play);
 }
 
 TEST_P(GateCase, InTheKernelWithSplices) {
   KernelBench bench;
   bench.hold_packet_sockets(true);
-  for_each_phone(bench, GetParam().play);
+  for_each_client(bench, GetParam().play);
 }
 
 }  // namespace hover::testing

@@ -16,11 +16,11 @@ struct Claiming : GatePart {
       if (notice.kind != Notice::Kind::answered) claims->take(notice);
     }
   }
-  void census(int times = 1) {
+  void socket_dump(int times = 1) {
     for (int i = 0; i < times; ++i) {
       take_notices();
-      claims->begin_census();
-      claims->finish_census(bench.host.census(), bench.now);
+      claims->begin_socket_dump();
+      claims->finish_socket_dump(bench.host.socket_dump(), bench.now);
       while (claims->is_busy()) claims->work(bench.now);
     }
   }
@@ -37,14 +37,14 @@ struct Claiming : GatePart {
     }
     return all;
   }
-  bool is_claimed(const Phone& phone) { return published().contains(Claim::exact(phone.hash().high()).bits); }
-  bool is_bucket_claimed(const Phone& phone) {
-    return published().contains(Claim::exact(phone.hash().high()).whole_bucket().bits);
+  bool is_claimed(const Client& client) { return published().contains(Claim::exact(client.hash().high()).bits); }
+  bool is_bucket_claimed(const Client& client) {
+    return published().contains(Claim::exact(client.hash().high()).whole_bucket().bits);
   }
-  Phone connected() {
-    Phone phone = next_phone();
-    phone.connect();
-    return phone;
+  Client connected() {
+    Client client = next_client();
+    client.connect();
+    return client;
   }
 
   std::optional<Claims> claims{std::in_place, bench.tables(), 1, ByteView{}, bench.now};
@@ -53,15 +53,15 @@ struct Claiming : GatePart {
 TEST_F(Claiming, AHandshakesBucketIsClaimedForAsLongAsItsCookieIsGoodAlsoByTheNextProcess) {
   pass({});
   pass(cookie_lifetime_ms * 1ms - 1ms);
-  Phone phone = next_phone();
-  EXPECT_FALSE(is_bucket_claimed(phone));
-  phone.dial();
-  EXPECT_TRUE(is_bucket_claimed(phone));
-  EXPECT_FALSE(is_claimed(phone));
+  Client client = next_client();
+  EXPECT_FALSE(is_bucket_claimed(client));
+  client.dial();
+  EXPECT_TRUE(is_bucket_claimed(client));
+  EXPECT_FALSE(is_claimed(client));
   pass(1ms);
   restart({});
   pass(cookie_lifetime_ms * 1ms - 1ms);
-  EXPECT_TRUE(is_bucket_claimed(phone));
+  EXPECT_TRUE(is_bucket_claimed(client));
   pass(1ms);
   EXPECT_THAT(published(), IsEmpty());
 }
@@ -77,86 +77,86 @@ TEST_F(Claiming, AFloodLeavesNothingThatGrowsWithItsSize) {
 }
 
 TEST_F(Claiming, AConnectionIsClaimedAtOnceAndUntilItsTimeWaitEnds) {
-  Phone phone = connected();
-  EXPECT_TRUE(is_claimed(phone));
+  Client client = connected();
+  EXPECT_TRUE(is_claimed(client));
   EXPECT_EQ(claims->connections(), 1);
-  phone.be_hung_up_on();
-  census(3);
-  EXPECT_TRUE(is_claimed(phone));
+  client.be_hung_up_on();
+  socket_dump(3);
+  EXPECT_TRUE(is_claimed(client));
   EXPECT_EQ(claims->connections(), 0);
-  bench.vanish(phone.flow);
-  census(2);
-  EXPECT_FALSE(is_claimed(phone));
+  bench.vanish(client.flow);
+  socket_dump(2);
+  EXPECT_FALSE(is_claimed(client));
 }
 
-TEST_F(Claiming, OneWhosePhoneMayNotKnowOfItsEndIsClaimedForAnHour) {
+TEST_F(Claiming, OneWhoseClientMayNotKnowOfItsEndIsClaimedForAnHour) {
   for (const auto end : {&Bench::abort, &Bench::vanish}) {
-    const Phone phone = connected();
-    (bench.*end)(phone.flow);
-    census(3);
+    const Client client = connected();
+    (bench.*end)(client.flow);
+    socket_dump(3);
     EXPECT_EQ(claims->connections(), 0);
     pass(59min);
-    EXPECT_TRUE(is_claimed(phone));
+    EXPECT_TRUE(is_claimed(client));
     pass(1min);
-    EXPECT_FALSE(is_claimed(phone));
+    EXPECT_FALSE(is_claimed(client));
   }
 }
 
 TEST_F(Claiming, ThatHourDoesNotEndTheClaimOfTheTuplesNextUser) {
-  Phone phone = connected();
-  bench.abort(phone.flow);
-  census(3);
-  phone.successor().connect();
+  Client client = connected();
+  bench.abort(client.flow);
+  socket_dump(3);
+  client.successor().connect();
   take_notices();
   pass(2h);
-  EXPECT_TRUE(is_claimed(phone));
+  EXPECT_TRUE(is_claimed(client));
 }
 
-TEST_F(Claiming, TheCensusMakesUpForALostNotice) {
-  const Phone phone = connected();
+TEST_F(Claiming, TheSocketDumpMakesUpForALostNotice) {
+  const Client client = connected();
   std::ignore = bench.take_notices();
-  EXPECT_FALSE(is_claimed(phone));
-  census();
-  EXPECT_TRUE(is_claimed(phone));
+  EXPECT_FALSE(is_claimed(client));
+  socket_dump();
+  EXPECT_TRUE(is_claimed(client));
   EXPECT_EQ(claims->connections(), 1);
 }
 
-TEST_F(Claiming, ACensusSaysNothingOfWhatHappensWhileItIsTaken) {
-  const Phone ending = connected();
+TEST_F(Claiming, ASocketDumpSaysNothingOfWhatHappensWhileItIsTaken) {
+  const Client ending = connected();
   take_notices();
-  claims->begin_census();
-  const std::vector<Sighting> listed = bench.host.census();
-  const Phone beginning = connected();
+  claims->begin_socket_dump();
+  const std::vector<SocketEntry> listed = bench.host.socket_dump();
+  const Client beginning = connected();
   bench.abort(ending.flow);
   take_notices();
-  claims->finish_census(listed, bench.now);
+  claims->finish_socket_dump(listed, bench.now);
   EXPECT_TRUE(is_claimed(beginning));
   EXPECT_EQ(claims->connections(), 1);
 }
 
-// Its last ACK gives no notice, so it would be counted until the next census.
-TEST_F(Claiming, ACensusDoesNotCountASocketWhoseServerHasFinished) {
-  const Phone phone = connected();
-  bench.finish(phone.flow);
+// Its last ACK gives no notice, so it would be counted until the next socket dump.
+TEST_F(Claiming, ASocketDumpDoesNotCountASocketWhoseServerHasFinished) {
+  const Client client = connected();
+  bench.finish(client.flow);
   take_notices();
-  census();
+  socket_dump();
   EXPECT_EQ(claims->connections(), 0);
-  EXPECT_TRUE(is_claimed(phone));
+  EXPECT_TRUE(is_claimed(client));
 }
 
 TEST_F(Claiming, AListingThatSkipsAClosingSocketDoesNotEndItsClaim) {
-  const Phone phone = connected();
-  bench.finish(phone.flow);
+  const Client client = connected();
+  bench.finish(client.flow);
   take_notices();
-  claims->begin_census();
-  claims->finish_census({}, bench.now);
-  EXPECT_TRUE(is_claimed(phone));
+  claims->begin_socket_dump();
+  claims->finish_socket_dump({}, bench.now);
+  EXPECT_TRUE(is_claimed(client));
 }
 
-TEST_F(Claiming, TheNextBootClaimsForAnHourThePhonesThatThisOneLeftWaiting) {
-  const Phone open = connected();
-  const Phone aborted = connected();
-  Phone closed = connected();
+TEST_F(Claiming, TheNextBootClaimsForAnHourTheClientsThatThisOneLeftWaiting) {
+  const Client open = connected();
+  const Client aborted = connected();
+  Client closed = connected();
   bench.abort(aborted.flow);
   closed.be_hung_up_on();
   take_notices();
@@ -166,7 +166,7 @@ TEST_F(Claiming, TheNextBootClaimsForAnHourThePhonesThatThisOneLeftWaiting) {
   bench.host.reboot();
   bench.begin();
   restart(stored);
-  census(3);
+  socket_dump(3);
   pass(59min);
   EXPECT_EQ(std::tuple(is_claimed(open), is_claimed(aborted), is_claimed(closed)), std::tuple(true, true, true));
   EXPECT_EQ(claims->connections(), 0);
@@ -175,39 +175,39 @@ TEST_F(Claiming, TheNextBootClaimsForAnHourThePhonesThatThisOneLeftWaiting) {
 }
 
 TEST_F(Claiming, TheNextProcessKeepsTheClaimOfASocketThatIsStillThere) {
-  const Phone phone = connected();
+  const Client client = connected();
   take_notices();
   restart(claims->store(bench.now).value());
-  census();
+  socket_dump();
   pass(2h);
-  EXPECT_TRUE(is_claimed(phone));
+  EXPECT_TRUE(is_claimed(client));
 }
 
 TEST_F(Claiming, RestartsGiveAClaimNoMoreThanItsHour) {
-  const Phone phone = connected();
-  bench.abort(phone.flow);
-  census(3);
+  const Client client = connected();
+  bench.abort(client.flow);
+  socket_dump(3);
   for (int restarts = 0; restarts < 2; ++restarts) {
     pass(20min);
     restart(claims->store(bench.now).value());
   }
   pass(19min);
-  EXPECT_TRUE(is_claimed(phone));
+  EXPECT_TRUE(is_claimed(client));
   pass(1min);
-  EXPECT_FALSE(is_claimed(phone));
+  EXPECT_FALSE(is_claimed(client));
 }
 
 TEST_F(Claiming, TheLastReleasesFileGivesEachClaimAnHour) {
-  const Phone phone = next_phone();
+  const Client client = next_client();
   Bytes stored;
   Writer writer(stored);
   writer.write(uint32_t{0x57484f01});
-  writer.write(phone.hash().bits);
+  writer.write(client.hash().bits);
   restart(stored);
   pass(59min);
-  EXPECT_TRUE(is_claimed(phone));
+  EXPECT_TRUE(is_claimed(client));
   pass(1min);
-  EXPECT_FALSE(is_claimed(phone));
+  EXPECT_FALSE(is_claimed(client));
 }
 
 TEST_F(Claiming, AFileThatIsCutShortGivesWhatItHoldsAndAnyOtherNothing) {
@@ -224,19 +224,19 @@ TEST_F(Claiming, AFileThatIsCutShortGivesWhatItHoldsAndAnyOtherNothing) {
 }
 
 TEST_F(Claiming, AbortsDoNotPileUpWithoutBound) {
-  for (int i = 0; i < 100'000; ++i) claims->take({.flow = next_phone().flow, .kind = Notice::Kind::aborted});
-  census(2);
+  for (int i = 0; i < 100'000; ++i) claims->take({.flow = next_client().flow, .kind = Notice::Kind::aborted});
+  socket_dump(2);
   pass(1ms);
   EXPECT_NEAR(published().size(), 65'536, 10);
 }
 
 TEST_F(Claiming, TwoFilesJoinThoughOneIsCutShortOrMissing) {
-  const Phone earlier = connected();
+  const Client earlier = connected();
   take_notices();
   Bytes first = claims->store(bench.now).value();
   first.push_back(7);
   restart({});
-  const Phone later = connected();
+  const Client later = connected();
   take_notices();
   restart(join_stored_claims(first, claims->store(bench.now).value()));
   EXPECT_TRUE(is_claimed(earlier) && is_claimed(later));

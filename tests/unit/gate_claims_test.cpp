@@ -36,7 +36,7 @@ TEST_F(GateClaims, AConnectionThatReusesAClosingOnesTupleIsStoredForTheNextBoot)
 }
 
 TEST_F(GateClaims, ANewConnectionIsAddedToWhatWasStored) {
-  claims.take({{flow.phone, 1, flow.service_port}, {}, Notice::Kind::opened});
+  claims.take({{flow.client, 1, flow.service_port}, {}, Notice::Kind::opened});
   EXPECT_TRUE(claims.take_additions().empty());
   disk = claims.store({}).value();
   claims.take({flow, {}, Notice::Kind::opened});
@@ -46,9 +46,9 @@ TEST_F(GateClaims, ANewConnectionIsAddedToWhatWasStored) {
 
 TEST_F(GateClaims, AHashThatIsStoredTwiceIsClaimedForTheLongerTime) {
   take(Notice::Kind::aborted);
-  for (int census = 0; census < 3; ++census) {
-    claims.begin_census();
-    claims.finish_census({}, {});
+  for (int socket_dump = 0; socket_dump < 3; ++socket_dump) {
+    claims.begin_socket_dump();
+    claims.finish_socket_dump({}, {});
   }
   claims.tick(0, Instant{59min});
   disk = claims.store(Instant{59min}).value();
@@ -76,16 +76,16 @@ TEST_F(GateClaims, AHandshakesBucketIsClaimedForAnHourAfterARebootButNotAfterARe
 
 TEST_F(GateClaims, ADenseBackendsDeadlinePushesOutNoClaim) {
   take(Notice::Kind::aborted);
-  for (uint64_t phone = 1; phone <= 100'000; ++phone) {
-    if (phone <= 3) {
-      claims.begin_census();
-      claims.finish_census({}, {});
+  for (uint64_t client = 1; client <= 100'000; ++client) {
+    if (client <= 3) {
+      claims.begin_socket_dump();
+      claims.finish_socket_dump({}, {});
     }
-    claims.take({{{0xb80d0120, phone}, 1, flow.service_port}, {}, Notice::Kind::opened});
+    claims.take({{{0xb80d0120, client}, 1, flow.service_port}, {}, Notice::Kind::opened});
   }
-  for (int census = 0; census < 3; ++census) {
-    claims.begin_census();
-    claims.finish_census({}, {});
+  for (int socket_dump = 0; socket_dump < 3; ++socket_dump) {
+    claims.begin_socket_dump();
+    claims.finish_socket_dump({}, {});
   }
   claims.tick(0, {});
   EXPECT_TRUE(claims.includes(hash_flow(tables.key, flow)));
@@ -104,9 +104,9 @@ TEST_F(GateClaims, AFinThatIsSentAgainMayNotBeHeard) {
 TEST_F(GateClaims, AHandshakeThatCameRoundTheGateIsClaimedThoughItsNoticeIsLost) {
   tables.service.ipv4 = *parse_address("192.0.2.10");
   Bytes syn_ack = build_segment({.source = tables.service.ipv4,
-                                 .destination = flow.phone,
+                                 .destination = flow.client,
                                  .source_port = flow.service_port,
-                                 .destination_port = flow.phone_port,
+                                 .destination_port = flow.client_port,
                                  .flags = tcp::syn | tcp::ack});
   std::ignore = let_out(memory.view(), {}, syn_ack, 0);
   const Claim bucket = Claim::exact(hash_flow(tables.key, flow).high()).whole_bucket();

@@ -8,96 +8,96 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using Kind = Notice::Kind;
 
-// Gives the phone the SYN-ACK that it would have had `age` ago, and the cache its entry.
-void backdate_answer(Phone& phone, Bench& bench, Duration age) {
-  const uint32_t isn = phone.phone_seq;
-  const uint8_t offer = Cookie::read(phone.dial().seq, phone.hash(), isn).offer;
+// Gives the client the SYN-ACK that it would have had `age` ago, and the cache its entry.
+void backdate_answer(Client& client, Bench& bench, Duration age) {
+  const uint32_t isn = client.client_seq;
+  const uint8_t offer = Cookie::read(client.dial().seq, client.hash(), isn).offer;
   const uint64_t then_ms = bench.clock_ms() - age / 1ms;
-  phone.server_seq = cookie_for(bench.view(), phone.hash(), {.isn = isn, .offer = offer}, then_ms) + 1;
-  SynRow& row = bench.view().syns(phone.hash());
-  const Handshake cached = row.find(Handshake::named(phone.hash(), isn), bench.clock_ms());
+  client.server_seq = cookie_for(bench.view(), client.hash(), {.isn = isn, .offer = offer}, then_ms) + 1;
+  SynRow& row = bench.view().syns(client.hash());
+  const Handshake cached = row.find(Handshake::named(client.hash(), isn), bench.clock_ms());
   row.forget(cached);
-  const Handshake older = Handshake::named(phone.hash(), isn, phone.server_seq - 1).offering(offer);
+  const Handshake older = Handshake::named(client.hash(), isn, client.server_seq - 1).offering(offer);
   ASSERT_TRUE(row.add(older.in(cached.state(), then_ms), bench.clock_ms()));
 }
 
 // clang-format off
 const std::vector<Case> cases = {
-{"AHandshakeOpensOneConnection", [](Phone& phone, Bench& bench) {
-  phone.connect();
-  EXPECT_EQ(phone.say(""), delivered);
-  EXPECT_EQ(bench.socket(phone.flow).phone_isn(), phone.phone_seq - 1);
-  EXPECT_EQ(bench.socket(phone.flow).own_isn(), phone.server_seq - 1);
-  expect_conversation(phone, bench);
+{"AHandshakeOpensOneConnection", [](Client& client, Bench& bench) {
+  client.connect();
+  EXPECT_EQ(client.say(""), delivered);
+  EXPECT_EQ(bench.socket(client.flow).client_isn(), client.client_seq - 1);
+  EXPECT_EQ(bench.socket(client.flow).own_isn(), client.server_seq - 1);
+  expect_conversation(client, bench);
   EXPECT_THAT(notices(bench), ElementsAre(Kind::answered, Kind::opened));
-  EXPECT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
+  EXPECT_FALSE(bench.view().syns(client.hash()).has_flow(client.hash(), bench.clock_ms()));
 }},
-{"WhenTheAckIsLostTheFirstSegmentOpensIt", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  EXPECT_EQ(phone.say("all of it", tcp::ack | tcp::fin), opened);
-  EXPECT_EQ(bench.received(phone.flow), "all of it");
+{"WhenTheAckIsLostTheFirstSegmentOpensIt", [](Client& client, Bench& bench) {
+  client.dial();
+  EXPECT_EQ(client.say("all of it", tcp::ack | tcp::fin), opened);
+  EXPECT_EQ(bench.received(client.flow), "all of it");
 }},
-{"TheSecondSegmentOpensItAndNoByteIsSkipped", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  const Segment first = phone.next("1");
-  ++phone.phone_seq;
-  Segment second = phone.next("2");
+{"TheSecondSegmentOpensItAndNoByteIsSkipped", [](Client& client, Bench& bench) {
+  client.dial();
+  const Segment first = client.next("1");
+  ++client.client_seq;
+  Segment second = client.next("2");
   if (second.timestamp) second.timestamp->value += 100;
-  EXPECT_EQ(phone.send(second), opened);
-  EXPECT_EQ(phone.listen().ack, first.seq);
-  EXPECT_EQ(bench.received(phone.flow), "");
-  EXPECT_EQ(phone.send(first), delivered);
-  EXPECT_EQ(phone.send(second), delivered);
-  EXPECT_EQ(bench.received(phone.flow), "12");
+  EXPECT_EQ(client.send(second), opened);
+  EXPECT_EQ(client.listen().ack, first.seq);
+  EXPECT_EQ(bench.received(client.flow), "");
+  EXPECT_EQ(client.send(first), delivered);
+  EXPECT_EQ(client.send(second), delivered);
+  EXPECT_EQ(bench.received(client.flow), "12");
 }},
-{"WithoutTheCacheTheSecondSegmentOpensNothing", [](Phone& phone, Bench& bench) {
-  phone.dial();
+{"WithoutTheCacheTheSecondSegmentOpensNothing", [](Client& client, Bench& bench) {
+  client.dial();
   bench.lose_handshakes();
-  const Segment first = phone.next("1");
-  ++phone.phone_seq;
-  EXPECT_EQ(phone.send(phone.next("2")), bounced);
-  EXPECT_EQ(phone.send(first), opened);
-  EXPECT_EQ(phone.say("2"), delivered);
-  EXPECT_EQ(bench.received(phone.flow), "12");
+  const Segment first = client.next("1");
+  ++client.client_seq;
+  EXPECT_EQ(client.send(client.next("2")), bounced);
+  EXPECT_EQ(client.send(first), opened);
+  EXPECT_EQ(client.say("2"), delivered);
+  EXPECT_EQ(bench.received(client.flow), "12");
 }},
-{"AKeepaliveThatComesFirstOpensItAndIsAnswered", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  Segment keepalive = phone.shifted(-1, 0);
-  if (phone.is_ipv4()) keepalive.payload = {'?'};  // As Windows sends it.
-  if (!phone.is_ipv4()) keepalive.timestamp.reset();  // As iOS does.
-  EXPECT_EQ(phone.send(keepalive), opened);
-  const Packet answer = phone.listen();
-  EXPECT_EQ(std::tuple(answer.flags, answer.ack), std::tuple(tcp::ack, phone.phone_seq));
-  expect_stamp(phone, answer);
-  EXPECT_EQ(bench.received(phone.flow), "");
-  expect_conversation(phone, bench);
+{"AKeepaliveThatComesFirstOpensItAndIsAnswered", [](Client& client, Bench& bench) {
+  client.dial();
+  Segment keepalive = client.shifted(-1, 0);
+  if (client.is_ipv4()) keepalive.payload = {'?'};  // As Windows sends it.
+  if (!client.is_ipv4()) keepalive.timestamp.reset();  // As iOS does.
+  EXPECT_EQ(client.send(keepalive), opened);
+  const Packet answer = client.listen();
+  EXPECT_EQ(std::tuple(answer.flags, answer.ack), std::tuple(tcp::ack, client.client_seq));
+  expect_stamp(client, answer);
+  EXPECT_EQ(bench.received(client.flow), "");
+  expect_conversation(client, bench);
 }},
-{"OnlyTheExactAckOpens", [](Phone& phone, Bench& bench) {
-  phone.dial();
+{"OnlyTheExactAckOpens", [](Client& client, Bench& bench) {
+  client.dial();
   bench.lose_handshakes();
   for (int bit = 0; bit < 32; ++bit) {
-    Segment wrong = phone.next();
+    Segment wrong = client.next();
     wrong.ack = ((wrong.ack - 1) ^ 1U << bit) + 1;
-    EXPECT_EQ(phone.send(wrong), bounced) << bit;
+    EXPECT_EQ(client.send(wrong), bounced) << bit;
   }
-  for (const uint8_t flag : {tcp::syn, tcp::rst}) EXPECT_EQ(phone.send(phone.next("", tcp::ack | flag)), bounced);
-  EXPECT_THAT(phone.hear(), IsEmpty());
-  EXPECT_EQ(phone.say(""), opened);
+  for (const uint8_t flag : {tcp::syn, tcp::rst}) EXPECT_EQ(client.send(client.next("", tcp::ack | flag)), bounced);
+  EXPECT_THAT(client.hear(), IsEmpty());
+  EXPECT_EQ(client.say(""), opened);
 }},
-{"ASynThatIsRepeatedWithoutEcnGetsTheSameNumberEvenAfterAFlood", [](Phone& phone, Bench& bench) {
-  Phone retrying = phone;
-  Segment with_ecn = phone.syn();
+{"ASynThatIsRepeatedWithoutEcnGetsTheSameNumberEvenAfterAFlood", [](Client& client, Bench& bench) {
+  Client retrying = client;
+  Segment with_ecn = client.syn();
   with_ecn.flags |= tcp::ece | tcp::cwr;
-  const Packet first = phone.dial(with_ecn);
-  if (phone.is_ipv4()) bench.lose_handshakes();
+  const Packet first = client.dial(with_ecn);
+  if (client.is_ipv4()) bench.lose_handshakes();
   const Packet second = retrying.dial();
   EXPECT_EQ(std::tuple(first.has(tcp::ece), second.has(tcp::ece), second.seq), std::tuple(true, false, first.seq));
-  EXPECT_EQ(phone.say(""), opened);
-  expect_conversation(phone, bench);
+  EXPECT_EQ(client.say(""), opened);
+  expect_conversation(client, bench);
 }},
-{"ASynThatIsRepeatedGetsTheSameNumberWhateverElseHasChanged", [](Phone& phone, Bench& bench) {
-  Phone retrying = phone;
-  const Packet first = phone.dial();
+{"ASynThatIsRepeatedGetsTheSameNumberWhateverElseHasChanged", [](Client& client, Bench& bench) {
+  Client retrying = client;
+  const Packet first = client.dial();
   ++bench.tables().sealing.period;
   bench.set_listener(Listener::full);
   Segment bare = retrying.syn();
@@ -108,170 +108,170 @@ const std::vector<Case> cases = {
   EXPECT_EQ(retrying.say(""), opened);
   expect_conversation(retrying, bench);
 }},
-{"ADrainingBackendLeavesARepeatedSynToAnotherOnlyOnceItsOwnAnswerMustBeLost", [](Phone& phone, Bench& bench) {
-  const Segment syn = phone.syn();
-  backdate_answer(phone, bench, phone.is_ipv4() ? 1s : 4s);
+{"ADrainingBackendLeavesARepeatedSynToAnotherOnlyOnceItsOwnAnswerMustBeLost", [](Client& client, Bench& bench) {
+  const Segment syn = client.syn();
+  backdate_answer(client, bench, client.is_ipv4() ? 1s : 4s);
   bench.tables().answers_until_ms.set(0);
-  EXPECT_EQ(phone.send(syn), phone.is_ipv4() ? dropped(Drop::out_of_order) : bounced);
-  EXPECT_THAT(phone.hear(), IsEmpty());
-  EXPECT_EQ(phone.say(""), opened);
+  EXPECT_EQ(client.send(syn), client.is_ipv4() ? dropped(Drop::out_of_order) : bounced);
+  EXPECT_THAT(client.hear(), IsEmpty());
+  EXPECT_EQ(client.say(""), opened);
 }},
-{"NoLaterSegmentOfAHandshakeThatTheCacheHasLostDrawsAReset", [](Phone& phone, Bench& bench) {
-  phone.phone_seq = -100;
-  phone.dial();
+{"NoLaterSegmentOfAHandshakeThatTheCacheHasLostDrawsAReset", [](Client& client, Bench& bench) {
+  client.client_seq = -100;
+  client.dial();
   bench.lose_handshakes();
-  for (const int32_t later : {144, 144 + 16'381, 144 + 3 * 16'381}) EXPECT_EQ(phone.send(phone.shifted(later, 0)), bounced);
-  EXPECT_EQ(phone.say(""), opened);
+  for (const int32_t later : {144, 144 + 16'381, 144 + 3 * 16'381}) EXPECT_EQ(client.send(client.shifted(later, 0)), bounced);
+  EXPECT_EQ(client.say(""), opened);
 }},
-{"ADamagedEchoDrawsNoReset", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  if (!phone.timestamps) return;
-  Bytes damaged = build_segment(phone.next(std::string(777, 'x')));
+{"ADamagedEchoDrawsNoReset", [](Client& client, Bench& bench) {
+  client.dial();
+  if (!client.timestamps) return;
+  Bytes damaged = build_segment(client.next(std::string(777, 'x')));
   damaged.at(parsed(damaged).echo_at() + 1) ^= 1;
-  EXPECT_EQ(phone.send(damaged), bounced);
+  EXPECT_EQ(client.send(damaged), bounced);
   bench.lose_handshakes();
-  EXPECT_EQ(phone.send(damaged), dropped(Drop::bad_checksum));
-  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(client.send(damaged), dropped(Drop::bad_checksum));
+  EXPECT_EQ(client.say("hello"), opened);
 }},
-{"ASynThatComesOnlyInCaseItIsKnownBeginsNothing", [](Phone& phone, Bench& bench) {
-  const Segment syn = phone.syn();
+{"ASynThatComesOnlyInCaseItIsKnownBeginsNothing", [](Client& client, Bench& bench) {
+  const Segment syn = client.syn();
   const Label in_case{.evidence = Evidence::tracked};
-  EXPECT_EQ(phone.send(syn, in_case), bounced);
-  EXPECT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
-  phone.dial();
-  EXPECT_EQ(phone.send(syn, in_case), answered);
-  EXPECT_EQ(phone.say(""), opened);
+  EXPECT_EQ(client.send(syn, in_case), bounced);
+  EXPECT_FALSE(bench.view().syns(client.hash()).has_flow(client.hash(), bench.clock_ms()));
+  client.dial();
+  EXPECT_EQ(client.send(syn, in_case), answered);
+  EXPECT_EQ(client.say(""), opened);
   bench.tables().answers_until_ms.set(0);
-  EXPECT_EQ(phone.send(syn, in_case), delivered);
+  EXPECT_EQ(client.send(syn, in_case), delivered);
 }},
-{"APhoneThatAlwaysStartsFromOneNumberIsServedEachTimeAndNoCopyIs", [](Phone& phone, Bench& bench) {
+{"APhoneThatAlwaysStartsFromOneNumberIsServedEachTimeAndNoCopyIs", [](Client& client, Bench& bench) {
   std::vector<Segment> firsts;
   for (int boot = 0; boot < 40; ++boot) {
-    Phone device = phone;
+    Client device = client;
     device.dial();
     if (boot % 2 == 0) bench.lose_handshakes();
     for (const Segment& late : firsts) ASSERT_NE(device.send(late), opened) << boot;
     firsts.push_back(device.next("pay"));
     ASSERT_EQ(device.say("pay"), opened) << boot;
-    bench.abort(phone.flow);
+    bench.abort(client.flow);
   }
 }},
-{"ADamagedResetCallsOffNothing", [](Phone& phone, Bench& /*bench*/) {
-  phone.dial();
+{"ADamagedResetCallsOffNothing", [](Client& client, Bench& /*bench*/) {
+  client.dial();
   for (const std::string_view text : {"", "hello"}) {
-    Bytes damaged = build_segment(phone.next(text));
+    Bytes damaged = build_segment(client.next(text));
     damaged.at(parsed(damaged).transport_at + 13) |= tcp::rst;
-    EXPECT_EQ(phone.send(damaged), dropped(Drop::bad_checksum));
+    EXPECT_EQ(client.send(damaged), dropped(Drop::bad_checksum));
   }
-  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(client.say("hello"), opened);
 }},
-{"ACookieIsGoodAfterHalfAnHourOfSilence", [](Phone& phone, Bench& bench) {
-  backdate_answer(phone, bench, 34min + 50s);
-  EXPECT_EQ(phone.say(""), opened);
+{"ACookieIsGoodAfterHalfAnHourOfSilence", [](Client& client, Bench& bench) {
+  backdate_answer(client, bench, 34min + 50s);
+  EXPECT_EQ(client.say(""), opened);
 }},
-{"ACookieIsNoGoodAfter35Minutes", [](Phone& phone, Bench& bench) {
+{"ACookieIsNoGoodAfter35Minutes", [](Client& client, Bench& bench) {
   // Any older, and it could be two periods old, which draws a reset.
   static_assert(cookie_lifetime_ms * 1ms <= 35min);
-  backdate_answer(phone, bench, cookie_lifetime_ms * 1ms);
-  EXPECT_EQ(phone.say(""), bounced);
+  backdate_answer(client, bench, cookie_lifetime_ms * 1ms);
+  EXPECT_EQ(client.say(""), bounced);
 }},
-{"LosingTheCacheRefusesNoPhone", [](Phone& phone, Bench& bench) {
-  backdate_answer(phone, bench, 34min + 50s);
+{"LosingTheCacheRefusesNoPhone", [](Client& client, Bench& bench) {
+  backdate_answer(client, bench, 34min + 50s);
   bench.lose_handshakes();
-  EXPECT_EQ(phone.say("hello"), opened);
-  EXPECT_EQ(bench.received(phone.flow), "hello");
+  EXPECT_EQ(client.say("hello"), opened);
+  EXPECT_EQ(bench.received(client.flow), "hello");
 }},
-{"EvenWithoutTheCacheACookieEndsIn70Minutes", [](Phone& phone, Bench& bench) {
-  backdate_answer(phone, bench, 70min);
+{"EvenWithoutTheCacheACookieEndsIn70Minutes", [](Client& client, Bench& bench) {
+  backdate_answer(client, bench, 70min);
   bench.lose_handshakes();
-  EXPECT_EQ(phone.say(""), phone.timestamps ? reset : bounced);
+  EXPECT_EQ(client.say(""), client.timestamps ? reset : bounced);
 }},
-{"ACacheThatHasLostNothingRefusesAGuessedCookie", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  bench.view().syns(phone.hash()).clear();
-  EXPECT_EQ(phone.say(""), bounced);
+{"ACacheThatHasLostNothingRefusesAGuessedCookie", [](Client& client, Bench& bench) {
+  client.dial();
+  bench.view().syns(client.hash()).clear();
+  EXPECT_EQ(client.say(""), bounced);
 }},
-{"AHandshakeThatAFloodPushesOutOfTheCacheStillOpens", [](Phone& phone, Bench& bench) {
-  const Handshake named = Handshake::named(phone.hash(), phone.phone_seq);
-  backdate_answer(phone, bench, 1min);
-  SynRow& row = bench.view().syns(phone.hash());
+{"AHandshakeThatAFloodPushesOutOfTheCacheStillOpens", [](Client& client, Bench& bench) {
+  const Handshake named = Handshake::named(client.hash(), client.client_seq);
+  backdate_answer(client, bench, 1min);
+  SynRow& row = bench.view().syns(client.hash());
   for (uint64_t fake = 1; fake <= SynRow::ways; ++fake) {
-    EXPECT_FALSE(bench.view().is_unsure(phone.hash(), bench.clock_ms()));
-    EXPECT_TRUE(add_handshake(bench.view(), phone.hash(), Handshake::named({remix(fake)}, 0).in(Handshake::State::answered, bench.clock_ms()), bench.clock_ms()));
+    EXPECT_FALSE(bench.view().is_unsure(client.hash(), bench.clock_ms()));
+    EXPECT_TRUE(add_handshake(bench.view(), client.hash(), Handshake::named({remix(fake)}, 0).in(Handshake::State::answered, bench.clock_ms()), bench.clock_ms()));
   }
   EXPECT_FALSE(row.find(named, bench.clock_ms()));
-  EXPECT_FALSE(bench.view().is_unsure(phone.hash(), bench.clock_ms() + 35min / 1ms - 1min / 1ms));
-  EXPECT_FALSE(bench.view().is_unsure({~phone.hash().bits}, bench.clock_ms())) << "another row";
-  EXPECT_EQ(phone.say(""), opened);
+  EXPECT_FALSE(bench.view().is_unsure(client.hash(), bench.clock_ms() + 35min / 1ms - 1min / 1ms));
+  EXPECT_FALSE(bench.view().is_unsure({~client.hash().bits}, bench.clock_ms())) << "another row";
+  EXPECT_EQ(client.say(""), opened);
 }},
-{"AHandshakeThatLateSynsOfItsOwnFlowPushOutStillOpens", [](Phone& phone, Bench& bench) {
-  backdate_answer(phone, bench, 1min);
+{"AHandshakeThatLateSynsOfItsOwnFlowPushOutStillOpens", [](Client& client, Bench& bench) {
+  backdate_answer(client, bench, 1min);
   for (uint32_t late = 1; late <= SynRow::ways; ++late) {
-    phone.successor(late * far).dial();
-    phone.wait_out_answer();
+    client.successor(late * far).dial();
+    client.wait_out_answer();
   }
-  EXPECT_FALSE(find_cookie(bench.view(), phone.hash(), phone.server_seq - 1, bench.clock_ms()));
-  EXPECT_EQ(phone.say(""), opened);
+  EXPECT_FALSE(find_cookie(bench.view(), client.hash(), client.server_seq - 1, bench.clock_ms()));
+  EXPECT_EQ(client.say(""), opened);
 }},
-{"NoOtherBackendAcceptsTheCookie", [](Phone& phone, Bench& bench) {
-  phone.dial();
+{"NoOtherBackendAcceptsTheCookie", [](Client& client, Bench& bench) {
+  client.dial();
   bench.lose_handshakes();
   bench.tables().id = backend_id(78);
-  EXPECT_EQ(phone.say(""), bounced);
+  EXPECT_EQ(client.say(""), bounced);
 }},
-{"AVoidCookieOpensNothingAndWithAStampDrawsAReset", [](Phone& phone, Bench& bench) {
-  phone.dial();
+{"AVoidCookieOpensNothingAndWithAStampDrawsAReset", [](Client& client, Bench& bench) {
+  client.dial();
   bench.lose_handshakes();
   bench.tables().sealing.period += 2;
-  EXPECT_EQ(phone.say(""), phone.timestamps ? reset : bounced);
-  EXPECT_EQ(has_reset(phone.hear()), phone.timestamps);
-  EXPECT_EQ(phone.send(phone.shifted(40, 0)), bounced) << "a later segment proves nothing";
+  EXPECT_EQ(client.say(""), client.timestamps ? reset : bounced);
+  EXPECT_EQ(has_reset(client.hear()), client.timestamps);
+  EXPECT_EQ(client.send(client.shifted(40, 0)), bounced) << "a later segment proves nothing";
 }},
-{"AnEchoFromBeyondTheHandshakeOpensNothing", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  phone.echo = Stamp{Bench::id, 0}.write(phone.hash());
-  if (phone.timestamps) {
-    EXPECT_EQ(phone.say(""), bounced);
+{"AnEchoFromBeyondTheHandshakeOpensNothing", [](Client& client, Bench& bench) {
+  client.dial();
+  client.echo = Stamp{Bench::id, 0}.write(client.hash());
+  if (client.timestamps) {
+    EXPECT_EQ(client.say(""), bounced);
   }
   bench.lose_handshakes();
-  EXPECT_EQ(phone.say(std::string(777, 'x')), phone.timestamps ? reset : opened);
+  EXPECT_EQ(client.say(std::string(777, 'x')), client.timestamps ? reset : opened);
 }},
-{"AnotherBackendsPacketOpensNothingThoughItsNumbersPassForACookie", [](Phone& phone, Bench& bench) {
-  phone.dial();
+{"AnotherBackendsPacketOpensNothingThoughItsNumbersPassForACookie", [](Client& client, Bench& bench) {
+  client.dial();
   bench.lose_handshakes();
-  Segment foreign = phone.next("1");
-  foreign.timestamp = {1, Stamp{backend_id(index_of(Bench::id) + 1), 0}.write(phone.hash())};
-  EXPECT_EQ(phone.send(foreign), bounced);
-  if (!phone.timestamps) {
+  Segment foreign = client.next("1");
+  foreign.timestamp = {1, Stamp{backend_id(index_of(Bench::id) + 1), 0}.write(client.hash())};
+  EXPECT_EQ(client.send(foreign), bounced);
+  if (!client.timestamps) {
     foreign.timestamp = {1, 1};
-    EXPECT_EQ(phone.send(foreign), bounced);
+    EXPECT_EQ(client.send(foreign), bounced);
   }
-  EXPECT_EQ(phone.say("1"), opened);
+  EXPECT_EQ(client.say("1"), opened);
 }},
-{"AnEchoThatAMiddleboxRewroteStillOpens", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  phone.echo += 12'345;
-  EXPECT_EQ(phone.say(""), opened);
-  expect_conversation(phone, bench);
+{"AnEchoThatAMiddleboxRewroteStillOpens", [](Client& client, Bench& bench) {
+  client.dial();
+  client.echo += 12'345;
+  EXPECT_EQ(client.say(""), opened);
+  expect_conversation(client, bench);
 }},
-{"APhoneWaitsUnresetWhileTheServerRestartsOrHasNoRoom", [](Phone& phone, Bench& bench) {
-  phone.dial();
+{"APhoneWaitsUnresetWhileTheServerRestartsOrHasNoRoom", [](Client& client, Bench& bench) {
+  client.dial();
   for (const Listener listener : {Listener::none, Listener::full}) {
     bench.set_listener(listener);
-    EXPECT_EQ(phone.send(phone.next("hello")), dropped(Drop::not_opened));
+    EXPECT_EQ(client.send(client.next("hello")), dropped(Drop::not_opened));
   }
-  EXPECT_THAT(phone.hear(), IsEmpty());
+  EXPECT_THAT(client.hear(), IsEmpty());
   bench.set_listener(Listener::ready);
-  EXPECT_EQ(phone.say("hello"), opened);
-  EXPECT_EQ(bench.received(phone.flow), "hello");
+  EXPECT_EQ(client.say("hello"), opened);
+  EXPECT_EQ(bench.received(client.flow), "hello");
 }},
-{"OnlyAnExactResetCallsOffAHandshake", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  EXPECT_EQ(phone.send(phone.shifted(1549, 0, tcp::rst)), bounced);
-  EXPECT_TRUE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
-  EXPECT_EQ(phone.say("", tcp::rst), bounced) << "another backend may have answered the SYN too";
-  EXPECT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
-  EXPECT_EQ(phone.say(""), bounced);
+{"OnlyAnExactResetCallsOffAHandshake", [](Client& client, Bench& bench) {
+  client.dial();
+  EXPECT_EQ(client.send(client.shifted(1549, 0, tcp::rst)), bounced);
+  EXPECT_TRUE(bench.view().syns(client.hash()).has_flow(client.hash(), bench.clock_ms()));
+  EXPECT_EQ(client.say("", tcp::rst), bounced) << "another backend may have answered the SYN too";
+  EXPECT_FALSE(bench.view().syns(client.hash()).has_flow(client.hash(), bench.clock_ms()));
+  EXPECT_EQ(client.say(""), bounced);
 }},
 };
 // clang-format on

@@ -9,7 +9,7 @@ namespace {
 
 struct GateDefaultWay : ::testing::Test {
   GateDefaultWay() {
-    for (const Address& phone : phones) ip(fmt::format("route del {}", to_string(phone)));
+    for (const Address& client : clients) ip(fmt::format("route del {}", to_string(client)));
     ip("route add default via 10.9.9.9 dev eth0 onlink");
     ip("route add default via fe80::9 dev eth0");
   }
@@ -19,27 +19,27 @@ struct GateDefaultWay : ::testing::Test {
 
   static void ip(const std::string& command) { lab::run_tool({"ip", "-batch", "-"}, command + "\n"); }
 
-  bool is_covered(const Address& phone, uint64_t later_ms = 0) {
+  bool is_covered(const Address& client, uint64_t later_ms = 0) {
     const uint64_t now_ms = bench.clock_ms();
     DefaultWays(bench.programs).renew(now_ms);
-    return bench.programs.local().default_ways[phone.is_ipv4() ? 0 : 1].covers(phone, now_ms + later_ms);
+    return bench.programs.local().default_ways[client.is_ipv4() ? 0 : 1].covers(client, now_ms + later_ms);
   }
 
   KernelBench bench;
-  std::array<Address, 2> phones{Call(0).flow.phone, Call(1).flow.phone};
+  std::array<Address, 2> clients{Call(0).flow.client, Call(1).flow.client};
 };
 
-TEST_F(GateDefaultWay, APhoneWithARouteOfItsOwnDoesNotTakeIt) {
-  for_each_phone(bench, [&](Phone& phone, Bench& /*bench*/) {
+TEST_F(GateDefaultWay, AClientWithARouteOfItsOwnDoesNotTakeIt) {
+  for_each_client(bench, [&](Client& client, Bench& /*bench*/) {
     bench.tables().router_count = 0;
-    EXPECT_TRUE(is_covered(phone.flow.phone));
-    for (int copy = 0; copy < 5; ++copy) phone.send(phone.syn());
-    EXPECT_EQ(phone.hear().size(), 5);
-    ip("route add blackhole " + to_string(phone.flow.phone));
-    EXPECT_FALSE(is_covered(phone.flow.phone));
-    phone.send(phone.syn());
-    EXPECT_EQ(phone.hear().size(), 0);
-    ip("route del blackhole " + to_string(phone.flow.phone));
+    EXPECT_TRUE(is_covered(client.flow.client));
+    for (int copy = 0; copy < 5; ++copy) client.send(client.syn());
+    EXPECT_EQ(client.hear().size(), 5);
+    ip("route add blackhole " + to_string(client.flow.client));
+    EXPECT_FALSE(is_covered(client.flow.client));
+    client.send(client.syn());
+    EXPECT_EQ(client.hear().size(), 0);
+    ip("route del blackhole " + to_string(client.flow.client));
   });
 }
 
@@ -51,19 +51,19 @@ TEST_F(GateDefaultWay, AnExceptionEndsWhereItsPrefixDoes) {
 }
 
 TEST_F(GateDefaultWay, ItLapsesWithoutTheProcess) {
-  for (const Address& phone : phones) EXPECT_FALSE(is_covered(phone, 250));
+  for (const Address& client : clients) EXPECT_FALSE(is_covered(client, 250));
 }
 
 TEST_F(GateDefaultWay, ThereIsNoneWithRulesOrSeveralPathsOrNoGateway) {
-  const Address phone = *parse_address("198.18.0.1");
+  const Address client = *parse_address("198.18.0.1");
   ip("rule add to 198.18.0.0/15 table 7");
-  EXPECT_FALSE(is_covered(phone));
+  EXPECT_FALSE(is_covered(client));
   ip("rule del table 7");
-  EXPECT_TRUE(is_covered(phone));
+  EXPECT_TRUE(is_covered(client));
   ip("route replace default nexthop via 10.9.9.9 dev eth0 onlink nexthop via 10.9.9.8 dev eth0 onlink");
-  EXPECT_FALSE(is_covered(phone));
+  EXPECT_FALSE(is_covered(client));
   ip("route replace default dev eth0");
-  EXPECT_FALSE(is_covered(phone));
+  EXPECT_FALSE(is_covered(client));
 }
 
 }  // namespace

@@ -22,7 +22,7 @@ struct Drain : ::testing::Test, SmallFleet {
 
 TEST_F(Drain, DrainingBackendGetsNoNewConnectionsEvenFromAStaleTable) {
   ASSERT_LT(balancers[1].machine->stats().greeting.version.counter, set.counter);
-  for (uint32_t i = 0; i < 100; ++i) EXPECT_EQ(send(1, Call(1000 + i).from_phone(tcp::syn)), 1);
+  for (uint32_t i = 0; i < 100; ++i) EXPECT_EQ(send(1, Call(1000 + i).from_client(tcp::syn)), 1);
 }
 
 TEST_F(Drain, WhatIsLeftClosesAfterTheDeadlineOverAFewSeconds) {
@@ -41,7 +41,7 @@ TEST_F(Drain, WhatIsLeftClosesAfterTheDeadlineOverAFewSeconds) {
 TEST_F(Drain, AScannersSynDoesNotHoldItUp) {
   set_state(0, BackendState::active);
   run_for(2s);
-  for (uint32_t i = 0; i < 20; ++i) send(1, Call(1000 + i).from_phone(tcp::syn));
+  for (uint32_t i = 0; i < 20; ++i) send(1, Call(1000 + i).from_client(tcp::syn));
   set_state(0, BackendState::draining);
   run_for(4s);
   KNOWN_ISSUE("Drains", EXPECT_EQ(status(0).handshakes, 0));
@@ -97,7 +97,7 @@ TEST_F(Drain, AGateThatMissedItsWholeRemovalClosesHalfClosedSocketsToo) {
   set_state(0, BackendState::abandoned);
   ModelHost& host = backends[0].host;
   for (int second = 0; second < 10; ++second) {
-    for (const Sighting& socket : host.census()) host.transmit(socket.flow, tcp::fin | tcp::ack);
+    for (const SocketEntry& socket : host.socket_dump()) host.transmit(socket.flow, tcp::fin | tcp::ack);
     run_for(1s);
   }
   EXPECT_EQ(sockets(), 0);
@@ -130,14 +130,14 @@ TEST_F(Drain, AGateThatMayHaveMissedADrainAnswersNoSynAndKeepsItsConnections) {
   };
   const Call call = *std::ranges::find(calls, 0U, &Call::backend);
   now += 1900ms;  // Its process does not run.
-  EXPECT_EQ(offer(Call(1000).from_phone(tcp::syn)), Action::answer);
+  EXPECT_EQ(offer(Call(1000).from_client(tcp::syn)), Action::answer);
   now += 200ms;
-  EXPECT_EQ(offer(Call(1001).from_phone(tcp::syn)), Action::bounce);
-  EXPECT_EQ(offer(call.from_phone()), Action::deliver);
+  EXPECT_EQ(offer(Call(1001).from_client(tcp::syn)), Action::bounce);
+  EXPECT_EQ(offer(call.from_client()), Action::deliver);
   run_for(100ms);
-  EXPECT_EQ(offer(Call(1002).from_phone(tcp::syn)), Action::bounce) << "it has yet to be polled by all";
+  EXPECT_EQ(offer(Call(1002).from_client(tcp::syn)), Action::bounce) << "it has yet to be polled by all";
   run_for(1s);
-  EXPECT_EQ(offer(Call(1003).from_phone(tcp::syn)), Action::answer);
+  EXPECT_EQ(offer(Call(1003).from_client(tcp::syn)), Action::answer);
 }
 
 TEST_F(Drain, AGateThatIsCutOffDoesNotCloseForADrainThatWasCalledOff) {

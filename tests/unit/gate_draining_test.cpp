@@ -16,9 +16,9 @@ struct Draining : GatePart {
         if (notice.kind != Notice::Kind::answered) claims.take(notice);
       }
       drain.tick(must_close ? Instant::max() : Instant::min(), 100ms, bench.now);
-      if (!drain.needs_census()) continue;
-      drain.begin_census();
-      drain.finish_census(bench.host.census());
+      if (!drain.needs_socket_dump()) continue;
+      drain.begin_socket_dump();
+      drain.finish_socket_dump(bench.host.socket_dump());
     }
   }
   [[nodiscard]] bool is_drained() const { return drain.handshakes() == 0 && !drain.may_hold_connections(); }
@@ -28,25 +28,25 @@ struct Draining : GatePart {
 };
 
 TEST_F(Draining, AnEmptyBackendIsDrainedAtOnceWhateverIsInTimeWait) {
-  Phone phone = next_phone();
-  phone.connect();
-  phone.be_hung_up_on();
+  Client client = next_client();
+  client.connect();
+  client.be_hung_up_on();
   begin();
   EXPECT_FALSE(is_drained()) << "it has yet to look";
   run_for(500ms);
   EXPECT_TRUE(is_drained());
 }
 
-TEST_F(Draining, ItWaitsForAPhoneThatHasHadItsAnswerAndThenForItsConnection) {
-  Phone phone = next_phone();
-  phone.dial();
+TEST_F(Draining, ItWaitsForAClientThatHasHadItsAnswerAndThenForItsConnection) {
+  Client client = next_client();
+  client.dial();
   begin();
   run_for(5s);
   EXPECT_EQ(drain.handshakes(), 1);
-  EXPECT_EQ(phone.say("at last"), opened);
+  EXPECT_EQ(client.say("at last"), opened);
   run_for(5s);
   EXPECT_FALSE(is_drained());
-  phone.say("", tcp::rst);
+  client.say("", tcp::rst);
   run_for(500ms);
   EXPECT_TRUE(is_drained());
 }
@@ -55,38 +55,38 @@ TEST_F(Draining, HandshakesEndAtTheDeadlineAndADrainedBackendOpensNothing) {
   for (const bool lost : {false, true}) {
     bench.begin();
     drain.follow(0);
-    Phone phone = next_phone();
-    phone.dial();
+    Client client = next_client();
+    client.dial();
     if (lost) bench.lose_handshakes();
     begin();
     run_for(5s);
     EXPECT_FALSE(is_drained());
     run_for(500ms, true);
     EXPECT_TRUE(is_drained());
-    EXPECT_EQ(phone.say("too late"), bounced);
+    EXPECT_EQ(client.say("too late"), bounced);
   }
 }
 
-TEST_F(Draining, ACensusThatBeganWhileAHandshakeCouldFinishIsNotFinal) {
-  Phone phone = next_phone();
-  phone.dial();
+TEST_F(Draining, ASocketDumpThatBeganWhileAHandshakeCouldFinishIsNotFinal) {
+  Client client = next_client();
+  client.dial();
   begin();
   run_for(1s);
   for (int twice = 0; twice < 2; ++twice) {
-    drain.begin_census();
-    drain.finish_census({});
+    drain.begin_socket_dump();
+    drain.finish_socket_dump({});
   }
-  drain.begin_census();
-  EXPECT_EQ(phone.say("hello"), opened);
+  drain.begin_socket_dump();
+  EXPECT_EQ(client.say("hello"), opened);
   drain.tick(Instant::min(), 100ms, bench.now + 1s);
-  drain.finish_census({});
+  drain.finish_socket_dump({});
   EXPECT_FALSE(is_drained());
 }
 
-TEST_F(Draining, TheDeadlineSparesASocketThatHasEnteredTimeWaitSinceTheCensus) {
-  Phone leaves = next_phone();
+TEST_F(Draining, TheDeadlineSparesASocketThatHasEnteredTimeWaitSinceTheSocketDump) {
+  Client leaves = next_client();
   leaves.connect();
-  next_phone().connect();
+  next_client().connect();
   begin();
   run_for(5s);
   leaves.be_hung_up_on();
@@ -98,7 +98,7 @@ TEST_F(Draining, TheDeadlineSparesASocketThatHasEnteredTimeWaitSinceTheCensus) {
 }
 
 TEST_F(Draining, ClosingStopsWhenTheWordLapsesAndADrainThatIsCalledOffClosesNoMore) {
-  for (int i = 0; i < 200; ++i) next_phone().connect();
+  for (int i = 0; i < 200; ++i) next_client().connect();
   begin();
   run_for(500ms, true);
   const size_t left = bench.host.sockets.size();

@@ -1,4 +1,4 @@
-// Health means that a phone would be served, on that port and family. Time is in looks, of 100 ms each.
+// Health means that a client would be served, on that port and family. Time is in looks, of 100 ms each.
 #include "fleet/set/in_force.hpp"
 #include "gate/health/health.hpp"
 
@@ -29,7 +29,7 @@ struct ScriptedHost : PromptHost {
   SocketView socket(const Address& /*service*/, const Flow& /*flow*/) override { return {}; }
   std::vector<Notice> take_notices() override { return {}; }
   bool destroy_socket(const Address& /*service*/, const Flow& /*flow*/) override { return false; }
-  void send_to_phone(const Address& /*service*/, const Flow& /*flow*/, const BareSegment& /*segment*/) override {}
+  void send_to_client(const Address& /*service*/, const Flow& /*flow*/, const BareSegment& /*segment*/) override {}
 
   QueueView queue(const Address& service, const Flow& /*flow*/) override { return service.is_ipv4() ? ipv4 : ipv6; }
   void knock(const Address& /*service*/, uint16_t /*port*/) override { ++knocks; }
@@ -130,7 +130,7 @@ TEST_F(Examining, AServerThatAcceptsOneNowAndThenStaysOut) {
   }
 }
 
-TEST_F(Examining, ItKnocksOnlyWhereNoThreadWaitsAndNoPhoneComes) {
+TEST_F(Examining, ItKnocksOnlyWhereNoThreadWaitsAndNoClientComes) {
   host.ipv4.unattended = true;
   for (int i = 0; i < 30; ++i, look(1)) examiner.take({.flow = Call(0).flow, .kind = Notice::Kind::opened}, true);
   look(30, false);
@@ -209,7 +209,7 @@ struct ExaminingTheKernel : ::testing::Test {
   [[nodiscard]] QueueView queue() { return host.queue(test_service.ipv4, {test_service.ipv4, 0, 5222}); }
 
   KernelBench bench;
-  LinuxHost host{bench.programs, bench.wiring()};
+  LinuxHost host{bench.programs, bench.host_setup()};
   Health examiner{host};
 };
 
@@ -232,7 +232,7 @@ TEST_F(ExaminingTheKernel, AFirewallOrALostRouteBlocksADoor) {
   lab::run_tool({"nft", "table ip wall { chain in { type filter hook input priority 0; tcp dport 5222 drop; }; }"});
   EXPECT_THAT(ailments_after(10), ElementsAre(Ailment{ipv4_door, Ill::blocked}));
   lab::run_tool({"nft", "delete table ip wall"});
-  lab::run_tool({"ip", "-6", "route", "del", to_string(probe_flow(false, 0).phone)});
+  lab::run_tool({"ip", "-6", "route", "del", to_string(probe_flow(false, 0).client)});
   EXPECT_THAT(ailments_after(10), ElementsAre(Ailment{ipv6_door, Ill::blocked}));
 }
 

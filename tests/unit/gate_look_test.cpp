@@ -11,14 +11,14 @@ TEST(GateLook, EachOfManySocketsGetsItsOwnAnswer) {
   std::vector<SocketName> names;
   std::vector<std::pair<SocketState, uint32_t>> expected;
   for (uint32_t number = 1; number <= 50; ++number) {
-    Phone phone(bench, number);
+    Client client(bench, number);
     const bool connects = number % 3 != 0;
-    if (connects) phone.connect();
-    names.push_back({test_service.address_for(phone.flow), phone.flow});
-    expected.emplace_back(connects ? SocketState::open : SocketState::none, connects ? phone.server_seq : 0);
+    if (connects) client.connect();
+    names.push_back({test_service.address_for(client.flow), client.flow});
+    expected.emplace_back(connects ? SocketState::open : SocketState::none, connects ? client.server_seq : 0);
   }
 
-  LinuxHost host(bench.programs, bench.wiring());
+  LinuxHost host(bench.programs, bench.host_setup());
   const unsigned device = device_index(KernelBench::device);
   constexpr unsigned vanished = 9999;
   for (const auto& devices : std::vector<std::vector<unsigned>>{{vanished}, {loopback_index, device}, {device}}) {

@@ -18,59 +18,59 @@ void flood(Bench& bench, uint64_t fakes) {
   }
 }
 
-// Fakes fill the phone's own row of the cache.
-void push_out(const Phone& phone) {
-  Bench& bench = phone.bench;
+// Fakes fill the client's own row of the cache.
+void push_out(const Client& client) {
+  Bench& bench = client.bench;
   for (uint32_t fake = 1; fake <= SynRow::ways; ++fake) {
     bench.pass(2ms);
     const Handshake other = Handshake::named({remix(bench.clock_ms())}, fake, fake);
-    ASSERT_TRUE(add_handshake(bench.view(), phone.hash(), other.in(Handshake::State::answered, bench.clock_ms()),
+    ASSERT_TRUE(add_handshake(bench.view(), client.hash(), other.in(Handshake::State::answered, bench.clock_ms()),
                               bench.clock_ms()));
   }
-  ASSERT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
+  ASSERT_FALSE(bench.view().syns(client.hash()).has_flow(client.hash(), bench.clock_ms()));
 }
 
-// Gives the phone the numbers of a handshake that has never been, as chance or a blind guess can.
-void guess_cookie(Phone& phone) {
-  const Syn syn{.isn = phone.phone_seq - 1,
-                .offer = static_cast<uint8_t>(phone.timestamps ? Offer::timestamps_bit : 0)};
-  phone.server_seq = cookie_for(phone.bench.view(), phone.hash(), syn, phone.bench.clock_ms()) + 1;
-  phone.echo = syn_ack_timestamp(phone.bench.tables(), phone.hash());
+// Gives the client the numbers of a handshake that has never been, as chance or a blind guess can.
+void guess_cookie(Client& client) {
+  const Syn syn{.isn = client.client_seq - 1,
+                .offer = static_cast<uint8_t>(client.timestamps ? Offer::timestamps_bit : 0)};
+  client.server_seq = cookie_for(client.bench.view(), client.hash(), syn, client.bench.clock_ms()) + 1;
+  client.echo = syn_ack_timestamp(client.bench.tables(), client.hash());
 }
 
 // clang-format off
 const std::vector<Case> cases = {
-{"ACookieThatWasNeverGivenOutOpensNothing", [](Phone& phone, Bench& bench) {
-  push_out(phone);
-  guess_cookie(phone);
-  EXPECT_EQ(Phone(phone).say("forged"), bounced);
+{"ACookieThatWasNeverGivenOutOpensNothing", [](Client& client, Bench& bench) {
+  push_out(client);
+  guess_cookie(client);
+  EXPECT_EQ(Client(client).say("forged"), bounced);
   bench.lose_handshakes();
-  EXPECT_EQ(phone.say("forged"), opened) << "the guess was good";
+  EXPECT_EQ(client.say("forged"), opened) << "the guess was good";
 }},
-{"AHandshakeThatWasPushedOutOpensOnceWhateverTheSeals", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  push_out(phone);
+{"AHandshakeThatWasPushedOutOpensOnceWhateverTheSeals", [](Client& client, Bench& bench) {
+  client.dial();
+  push_out(client);
   bench.tables().sealing.period += 10;
-  Phone copy = phone;
-  ASSERT_EQ(phone.say("hello"), opened);
-  expect_conversation(phone, bench);
-  bench.abort(phone.flow);
+  Client copy = client;
+  ASSERT_EQ(client.say("hello"), opened);
+  expect_conversation(client, bench);
+  bench.abort(client.flow);
   const GateView gate = bench.view();
   const uint64_t key = SpentRow::key(copy.hash(), copy.server_seq - 1);
   gate.spent(key).erase(key, bench.clock_ms());  // As a million later connections would.
   EXPECT_NE(copy.say("hello"), opened);
 }},
-{"AResetCallsOffAHandshakeThatWasPushedOut", [](Phone& phone, Bench& /*bench*/) {
-  phone.dial();
-  push_out(phone);
-  EXPECT_EQ(phone.send(phone.next("", tcp::rst)), bounced);
-  EXPECT_EQ(phone.say("hello"), bounced);
+{"AResetCallsOffAHandshakeThatWasPushedOut", [](Client& client, Bench& /*bench*/) {
+  client.dial();
+  push_out(client);
+  EXPECT_EQ(client.send(client.next("", tcp::rst)), bounced);
+  EXPECT_EQ(client.say("hello"), bounced);
 }},
-{"ADeviceThatRepeatsItsNumbersGetsNoSocketThatSkipsBytes", [](Phone& phone, Bench& bench) {
-  Phone again = phone;
-  phone.connect();
-  bench.abort(phone.flow);
-  std::ignore = phone.hear();
+{"ADeviceThatRepeatsItsNumbersGetsNoSocketThatSkipsBytes", [](Client& client, Bench& bench) {
+  Client again = client;
+  client.connect();
+  bench.abort(client.flow);
+  std::ignore = client.hear();
   again.dial();
   push_out(again);
   EXPECT_NE(again.send(again.shifted(Cookie::prime, 0)), opened);
@@ -101,20 +101,20 @@ struct FloodedGate : ::testing::Test {
   }
 
   ModelBench bench;
-  Phone phone{bench, 1, false};
+  Client client{bench, 1, false};
 };
 
 TEST_F(FloodedGate, AHandshakeStillOpensAfterAFloodThatOverrunsTheOverflow) {
   boot().hear_of_none();
-  phone.dial();
+  client.dial();
   overrun();
-  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(client.say("hello"), opened);
 }
 
 TEST_F(FloodedGate, ACookieThatWasNeverGivenOutOpensNothingEvenThen) {
   overrun();
-  guess_cookie(phone);
-  KNOWN_ISSUE("Chance", EXPECT_EQ(phone.say("forged"), bounced));
+  guess_cookie(client);
+  KNOWN_ISSUE("Chance", EXPECT_EQ(client.say("forged"), bounced));
 }
 
 // The guess stands for the one old cookie in 512 that has a good seal.
@@ -122,30 +122,30 @@ TEST_F(FloodedGate, AGateThatHasGuessedItsSealsTakesOnlyTheCookiesThatItRemember
   Seals seals = boot();
   seals.hear_of({}, bench.clock_ms());
   overrun();
-  guess_cookie(phone);
-  EXPECT_EQ(phone.say("read by the last boot"), bounced);
-  Phone fresh(bench, 2, false);
+  guess_cookie(client);
+  EXPECT_EQ(client.say("read by the last boot"), bounced);
+  Client fresh(bench, 2, false);
   fresh.dial();
   push_out(fresh);
   EXPECT_EQ(fresh.say("hello"), opened);
 }
 
 TEST_F(FloodedGate, AHandshakeThatEarlierProgramsPushedOutWithNoOverflowStillOpens) {
-  phone.dial();
-  push_out(phone);
+  client.dial();
+  push_out(client);
   std::memset(static_cast<void*>(bench.view().overflow), 0, Overflow::size_for(bench.view().layout.rows));
   const Seals seals(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
-  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(client.say("hello"), opened);
 }
 
 TEST_F(FloodedGate, AHandshakeOutlastsTheLossOfTheProcessAndItsFileAndManyTurns) {
   boot().hear_of_none();
-  phone.dial();
-  push_out(phone);
+  client.dial();
+  push_out(client);
   const Seals next(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
   bench.tables().sealing.period += 100;
   bench.pass(34min);
-  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(client.say("hello"), opened);
 }
 
 TEST(Overflow, AGateOfTheDefaultSizeForgetsUnderOneInAThousandOfTwoMillionFakes) {

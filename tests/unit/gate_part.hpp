@@ -9,21 +9,21 @@ struct GatePart : ::testing::Test {
   GatePart() { bench.begin(); }
 
   // Each has a 5-tuple of its own.
-  Phone next_phone() {
-    Phone phone(bench, phones % 60'000);
-    phone.flow.phone.tail += uint64_t{phones++ / 60'000} << 48;
-    return phone;
+  Client next_client() {
+    Client client(bench, clients % 60'000);
+    client.flow.client.tail += uint64_t{clients++ / 60'000} << 48;
+    return client;
   }
   void flood(uint32_t syns) {
     for (uint32_t i = 0; i < syns; ++i) {
-      Phone fake = next_phone();
+      Client fake = next_client();
       fake.send(fake.syn());
     }
     bench.host.sent.clear();
   }
 
   ModelBench bench;
-  uint32_t phones = 0;
+  uint32_t clients = 0;
 };
 
 }  // namespace hover::testing

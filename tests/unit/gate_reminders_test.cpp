@@ -2,7 +2,7 @@
 #include <map>
 #include <set>
 
-#include "gate/handshake/reminders.hpp"
+#include "gate/handshake/syn_ack_retries.hpp"
 #include "unit/gate_part.hpp"
 
 namespace hover::testing {
@@ -21,12 +21,12 @@ struct Reminding : GatePart {
     reminders.tick(100ms, bench.now);
   }
 
-  // The seconds at which the phone hears a SYN-ACK.
-  std::vector<int64_t> reminded_within(Duration time, Phone& phone) {
+  // The seconds at which the client hears a SYN-ACK.
+  std::vector<int64_t> reminded_within(Duration time, Client& client) {
     std::vector<int64_t> seconds;
     for (const Instant began = bench.now; bench.now < began + time;) {
       tick();
-      if (!phone.hear().empty()) seconds.push_back((bench.now - began) / 1s);
+      if (!client.hear().empty()) seconds.push_back((bench.now - began) / 1s);
     }
     return seconds;
   }
@@ -36,70 +36,70 @@ struct Reminding : GatePart {
     std::construct_at(&reminders, bench.view(), bench.host);
   }
 
-  // Each fake has an address of its own, far from the phones'.
+  // Each fake has an address of its own, far from the clients'.
   void spoof(uint32_t syns) {
     for (uint32_t i = 0; i < syns; ++i) {
-      Phone fake = next_phone();
-      fake.flow.phone = Address::of({0xc612'0000 + phones});
+      Client fake = next_client();
+      fake.flow.client = Address::of({0xc612'0000 + clients});
       fake.send(fake.syn());
     }
     bench.host.sent.clear();
   }
 
-  Reminders reminders{bench.view(), bench.host};
+  SynAckRetries reminders{bench.view(), bench.host};
 };
 
-TEST_F(Reminding, APhoneWhoseServerSpeaksFirstIsAskedAgainAsLinuxWouldAndThenUntilTheCookieEnds) {
-  Phone phone = next_phone();
-  phone.dial();
-  const Bytes first = phone.last_heard;
-  EXPECT_THAT(reminded_within(2s, phone), ElementsAre(1));
-  EXPECT_EQ(phone.last_heard, first);
-  EXPECT_THAT(reminded_within(2h, phone), ElementsAre(1, 5, 13, 29, 61, 125, 253, 509, 1021, 2045));
+TEST_F(Reminding, AClientWhoseServerSpeaksFirstIsAskedAgainAsLinuxWouldAndThenUntilTheCookieEnds) {
+  Client client = next_client();
+  client.dial();
+  const Bytes first = client.last_heard;
+  EXPECT_THAT(reminded_within(2s, client), ElementsAre(1));
+  EXPECT_EQ(client.last_heard, first);
+  EXPECT_THAT(reminded_within(2h, client), ElementsAre(1, 5, 13, 29, 61, 125, 253, 509, 1021, 2045));
 }
 
 TEST_F(Reminding, OnceAnotherBackendMayAnswerItIsAskedBetweenItsTriesAndWithNoSynAck) {
   for (Duration pause = 2500ms; pause < 3500ms; pause += 100ms) {
-    Phone phone = next_phone();
-    phone.dial();
+    Client client = next_client();
+    client.dial();
     const Instant dialled = bench.now;
     tick();
     bench.now += pause;
     for (int heard = 0; heard < 3 && bench.now < dialled + 1min;) {
       tick();
-      if (phone.hear().empty()) continue;
+      if (client.hear().empty()) continue;
       ++heard;
-      EXPECT_EQ(parsed(phone.last_heard).flags, tcp::ack);
+      EXPECT_EQ(parsed(client.last_heard).flags, tcp::ack);
       EXPECT_THAT((bench.now - dialled) % 1s / 1ms, ::testing::AllOf(::testing::Ge(400), ::testing::Le(800)));
     }
-    EXPECT_EQ(phone.say(""), opened);
+    EXPECT_EQ(client.say(""), opened);
   }
 }
 
-TEST_F(Reminding, APhoneWhoseServerStaysAwayIsResetAfterAMinute) {
-  Phone phone = next_phone();
-  phone.dial();
+TEST_F(Reminding, AClientWhoseServerStaysAwayIsResetAfterAMinute) {
+  Client client = next_client();
+  client.dial();
   bench.set_listener(Listener::none);
-  EXPECT_THAT(reminded_within(2h, phone), ElementsAre(1, 3, 7, 15, 31, 63));
-  EXPECT_EQ(phone.last_heard.at(20 + 13), tcp::rst);
+  EXPECT_THAT(reminded_within(2h, client), ElementsAre(1, 3, 7, 15, 31, 63));
+  EXPECT_EQ(client.last_heard.at(20 + 13), tcp::rst);
 }
 
-TEST_F(Reminding, APhoneOutlastsBriefRestartsOfItsServerThatMeetItsRepeats) {
-  Phone phone = next_phone();
-  phone.dial();
+TEST_F(Reminding, AClientOutlastsBriefRestartsOfItsServerThatMeetItsRepeats) {
+  Client client = next_client();
+  client.dial();
   for (int restarts = 0; restarts < 2; ++restarts) {
-    std::ignore = reminded_within(25s, phone);
+    std::ignore = reminded_within(25s, client);
     bench.set_listener(Listener::none);
-    std::ignore = reminded_within(8s, phone);
+    std::ignore = reminded_within(8s, client);
     bench.set_listener(Listener::ready);
-    EXPECT_EQ(phone.last_heard.at(20 + 13), tcp::ack);
+    EXPECT_EQ(client.last_heard.at(20 + 13), tcp::ack);
   }
-  EXPECT_EQ(phone.say(""), opened);
+  EXPECT_EQ(client.say(""), opened);
 }
 
 TEST_F(Reminding, TheNextProcessGoesOnAskingOnlyThoseThatHaveNotConnected) {
-  Phone waiting = next_phone();
-  Phone connected = next_phone();
+  Client waiting = next_client();
+  Client connected = next_client();
   waiting.dial();
   connected.connect();
   tick();
@@ -108,44 +108,44 @@ TEST_F(Reminding, TheNextProcessGoesOnAskingOnlyThoseThatHaveNotConnected) {
   EXPECT_EQ(reminders.sent(), 3);
 }
 
-TEST_F(Reminding, TheNextProcessAsksAPhoneThoughMoreFakesFollowedThanThereAreSeats) {
-  Phone waiting = next_phone();
-  for (int kind = 0; kind < 4; ++kind) next_phone().connect();
+TEST_F(Reminding, TheNextProcessAsksAClientThoughMoreFakesFollowedThanThereAreSeats) {
+  Client waiting = next_client();
+  for (int kind = 0; kind < 4; ++kind) next_client().connect();
   waiting.dial();
   for (int ticks = 0; ticks < 100; ++ticks, tick()) spoof(200);
-  ASSERT_GT(100U * 200, WaitingRoom::seats_for(bench.view().layout.rows));
+  ASSERT_GT(100U * 200, RetryQueue::seats_for(bench.view().layout.rows));
   std::ignore = waiting.hear();
   restart();
   EXPECT_THAT(reminded_within(1s, waiting), ElementsAre(0));
 }
 
 TEST_F(Reminding, RestartsDoNotBeginTheBackoffAnew) {
-  Phone fake = next_phone();
+  Client fake = next_client();
   fake.dial();
   size_t repeats = 0;
   for (const Instant end = bench.now + 1h; bench.now < end; restart()) repeats += reminded_within(5s, fake).size();
   EXPECT_EQ(repeats, 11);
 }
 
-TEST_F(Reminding, TheProcessAfterOneWithNoWaitingRoomAsksTheLatestPhones) {
-  Phone waiting = next_phone();
+TEST_F(Reminding, TheProcessAfterOneWithNoWaitingRoomAsksTheLatestClients) {
+  Client waiting = next_client();
   waiting.dial();
   tick();
-  std::fill_n(bench.view().room->seats(), WaitingRoom::seats_for(bench.view().layout.rows), Seat{});
+  std::fill_n(bench.view().room->seats(), RetryQueue::seats_for(bench.view().layout.rows), Seat{});
   restart();
   EXPECT_THAT(reminded_within(10s, waiting), ElementsAre(0, 2, 6));
 }
 
-TEST_F(Reminding, APhoneFromAFamiliarNetworkIsAskedOnTimeInAFastFloodThatImitatesItsSyn) {
-  for (int kind = 0; kind < 4; ++kind) next_phone().connect();
-  Phone phone = next_phone();
+TEST_F(Reminding, AClientFromAFamiliarNetworkIsAskedOnTimeInAFastFloodThatImitatesItsSyn) {
+  for (int kind = 0; kind < 4; ++kind) next_client().connect();
+  Client client = next_client();
   std::vector<int> seconds;
   for (int ticks = -20; ticks < 80; ++ticks) {
     spoof(1000);
-    if (ticks == 0) phone.dial();
+    if (ticks == 0) client.dial();
     tick();
     for (const Bytes& sent : bench.take_sent()) {
-      if (parsed(sent).outbound_flow() == phone.flow) seconds.push_back(ticks / 10);
+      if (parsed(sent).outbound_flow() == client.flow) seconds.push_back(ticks / 10);
     }
   }
   EXPECT_THAT(seconds, ElementsAre(1, 3, 7));
@@ -165,52 +165,53 @@ TEST(FamiliarNetworks, KeepTheLatestAndPassFewOthers) {
   EXPECT_LT(passed, 10'500U);
 }
 
-TEST_F(Reminding, APhoneThatMissedTheFirstAnswerConnectsByTheSecondWhichTimesNoRoundTrip) {
-  Phone phone = next_phone();
-  EXPECT_EQ(phone.send(phone.syn()), answered);
-  std::ignore = phone.hear();
-  ASSERT_THAT(reminded_within(1100ms, phone), ElementsAre(1));
-  phone.hear_answer(parsed(phone.last_heard));
-  EXPECT_EQ(phone.say(""), opened);
+TEST_F(Reminding, AClientThatMissedTheFirstAnswerConnectsByTheSecondWhichTimesNoRoundTrip) {
+  Client client = next_client();
+  EXPECT_EQ(client.send(client.syn()), answered);
+  std::ignore = client.hear();
+  ASSERT_THAT(reminded_within(1100ms, client), ElementsAre(1));
+  client.hear_answer(parsed(client.last_heard));
+  EXPECT_EQ(client.say(""), opened);
   EXPECT_EQ(parsed(bench.host.delivered.back()).timestamp_echo, 0);
 }
 
 TEST_F(Reminding, NobodyIsAskedWhoHasConnectedOrGivenUpAndASilentSocketLeavesTheCache) {
   for (const uint8_t flags : {tcp::ack, tcp::rst}) {
-    Phone phone = next_phone();
-    phone.dial();
-    phone.say("", flags);
-    EXPECT_THAT(reminded_within(1min, phone), IsEmpty());
-    EXPECT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
+    Client client = next_client();
+    client.dial();
+    client.say("", flags);
+    EXPECT_THAT(reminded_within(1min, client), IsEmpty());
+    EXPECT_FALSE(bench.view().syns(client.hash()).has_flow(client.hash(), bench.clock_ms()));
   }
 }
 
-TEST_F(Reminding, APhoneIsAskedAgainWhileTheLastPhonesLateAckHoldsItsTuple) {
-  Phone last = next_phone();
+TEST_F(Reminding, AClientIsAskedAgainWhileTheLastClientsLateAckHoldsItsTuple) {
+  Client last = next_client();
   last.dial();
   last.wait_out_answer();
-  Phone phone = last.successor();
-  phone.dial();
+  Client client = last.successor();
+  client.dial();
   EXPECT_EQ(last.say(""), opened);
-  EXPECT_THAT(reminded_within(4s, phone), ElementsAre(1, 3));
+  EXPECT_THAT(reminded_within(4s, client), ElementsAre(1, 3));
 }
 
 TEST_F(Reminding, AnOvertakenHandshakeIsAskedAboutWithNoSynAckThatANatWouldFollow) {
-  Phone last = next_phone();
+  Client last = next_client();
   last.dial();
   tick();
   last.wait_out_answer();
   last.successor().dial();
   bench.pass(500ms);
   ASSERT_THAT(reminded_within(700ms, last), ElementsAre(0));
-  EXPECT_EQ(std::pair(parsed(last.last_heard).flags, parsed(last.last_heard).ack), std::pair(tcp::ack, last.phone_seq));
+  EXPECT_EQ(std::pair(parsed(last.last_heard).flags, parsed(last.last_heard).ack),
+            std::pair(tcp::ack, last.client_seq));
 }
 
-TEST_F(Reminding, AnAckThatMadeNoSocketHurriesTheCensusThatCorrectsTheCount) {
+TEST_F(Reminding, AnAckThatMadeNoSocketHurriesTheSocketDumpThatCorrectsTheCount) {
   for (const bool made : {true, false}) {
-    Phone phone = next_phone();
-    phone.connect();
-    if (!made) bench.vanish(phone.flow);
+    Client client = next_client();
+    client.connect();
+    if (!made) bench.vanish(client.flow);
     tick();
     tick();
     EXPECT_EQ(bench.tables().lost_notice.get(), made ? 0 : 1);
@@ -241,26 +242,26 @@ TEST_F(Reminding, AFakeSynThatIsNotRepeatedCostsNoLookForASocket) {
   EXPECT_LE(looks, reminders.sent());
 }
 
-TEST_F(Reminding, EveryPhoneOfACrowdWhoseAcksWereAllLostIsAskedUntilItIsHeard) {
-  std::map<uint16_t, Phone> waiting;
+TEST_F(Reminding, EveryClientOfACrowdWhoseAcksWereAllLostIsAskedUntilItIsHeard) {
+  std::map<uint16_t, Client> waiting;
   for (int ticks = 0; ticks < 250; ++ticks) {
     tick();
     for (const Bytes& reminder : bench.take_sent()) {
       if (ticks < 30) continue;
-      if (auto phone = waiting.extract(parsed(reminder).destination_port)) phone.mapped().say("");
+      if (auto client = waiting.extract(parsed(reminder).destination_port)) client.mapped().say("");
     }
     for (int i = 0; i < 100 && ticks < 20; ++i) {
-      Phone phone = next_phone();
-      phone.dial();
-      waiting.emplace(phone.flow.phone_port, phone);
+      Client client = next_client();
+      client.dial();
+      waiting.emplace(client.flow.client_port, client);
     }
   }
   EXPECT_EQ(waiting.size(), 0);
 }
 
-TEST_F(Reminding, APhoneInAFloodIsAskedLateAndOneAfterItGoesFirst) {
-  Phone within = next_phone();
-  Phone after = next_phone();
+TEST_F(Reminding, AClientInAFloodIsAskedLateAndOneAfterItGoesFirst) {
+  Client within = next_client();
+  Client after = next_client();
   for (int ticks = 0; ticks < 200; ++ticks, tick()) {
     flood(ticks < 40 ? 100 : 0);
     if (ticks == 15) within.dial();
@@ -272,51 +273,51 @@ TEST_F(Reminding, APhoneInAFloodIsAskedLateAndOneAfterItGoesFirst) {
   RecordProperty("seconds", std::to_string(30 + seconds[0]));
 }
 
-TEST_F(Reminding, APhoneWhoseSynIsUnlikeAFloodsIsAskedWithinItHoweverFastThatIs) {
-  const auto flood_for = [&](int ticks, Phone& phone) {
+TEST_F(Reminding, AClientWhoseSynIsUnlikeAFloodsIsAskedWithinItHoweverFastThatIs) {
+  const auto flood_for = [&](int ticks, Client& client) {
     for (int count = 0; count < ticks; ++count) {
       flood(1000);
       if (count == 30) {
-        Segment syn = phone.syn();
+        Segment syn = client.syn();
         syn.options = {tcp_option::mss, 4, 5, 0};
-        phone.dial(syn);
+        client.dial(syn);
       }
       tick();
       for (const Bytes& sent : bench.take_sent()) {
-        if (parsed(sent).outbound_flow() == phone.flow) return true;
+        if (parsed(sent).outbound_flow() == client.flow) return true;
       }
     }
     return false;
   };
-  Phone phone = next_phone();
-  EXPECT_TRUE(flood_for(50, phone));
+  Client client = next_client();
+  EXPECT_TRUE(flood_for(50, client));
   EXPECT_LE(reminders.sent(), 500 + 20 * 5);
 }
 
 TEST_F(Reminding, AFloodIsKnownByItsOptionsBeforeItsFirstRepeatIsDue) {
   for (int ticks = 0; ticks < 5; ++ticks, tick()) flood(1000);
   flood(1000);
-  Phone phone = next_phone();
-  Segment syn = phone.syn();
+  Client client = next_client();
+  Segment syn = client.syn();
   syn.options = {tcp_option::mss, 4, 5, 0};
-  phone.dial(syn);
-  EXPECT_THAT(reminded_within(2s, phone), ElementsAre(1));
+  client.dial(syn);
+  EXPECT_THAT(reminded_within(2s, client), ElementsAre(1));
 }
 
 TEST_F(Reminding, AHandshakeThatWasPushedOutIsAskedAboutUnlessItHasFinished) {
-  Phone waiting = next_phone();
-  Phone finished = next_phone();
+  Client waiting = next_client();
+  Client finished = next_client();
   waiting.dial();
   finished.dial();
   tick();
-  for (const Phone& phone : {waiting, finished}) {
+  for (const Client& client : {waiting, finished}) {
     for (uint32_t fake = 1; fake <= 2 * SynRow::ways; ++fake) {
       bench.pass(1ms);
       const Handshake other = Handshake::named({uint64_t{fake} << 33}, fake, fake);
-      std::ignore = add_handshake(bench.view(), phone.hash(), other.in(Handshake::State::answered, bench.clock_ms()),
+      std::ignore = add_handshake(bench.view(), client.hash(), other.in(Handshake::State::answered, bench.clock_ms()),
                                   bench.clock_ms());
     }
-    ASSERT_FALSE(bench.view().syns(phone.hash()).has_flow(phone.hash(), bench.clock_ms()));
+    ASSERT_FALSE(bench.view().syns(client.hash()).has_flow(client.hash(), bench.clock_ms()));
   }
   EXPECT_EQ(finished.say(""), opened);
   ASSERT_THAT(reminded_within(2s, waiting), ::testing::SizeIs(1));
@@ -325,25 +326,25 @@ TEST_F(Reminding, AHandshakeThatWasPushedOutIsAskedAboutUnlessItHasFinished) {
   EXPECT_EQ(waiting.say(""), opened);
 }
 
-TEST_F(Reminding, ADrainingGateAsksInAWayThatOnlyAConnectedPhoneAnswers) {
-  Phone phone = next_phone();
-  const Packet answer = phone.dial();
+TEST_F(Reminding, ADrainingGateAsksInAWayThatOnlyAConnectedClientAnswers) {
+  Client client = next_client();
+  const Packet answer = client.dial();
   bench.tables().answers_until_ms.set(0);
-  ASSERT_THAT(reminded_within(2s, phone), ElementsAre(1));
-  const Packet asked = parsed(phone.last_heard);
+  ASSERT_THAT(reminded_within(2s, client), ElementsAre(1));
+  const Packet asked = parsed(client.last_heard);
   EXPECT_EQ(std::tuple(asked.flags, asked.seq, asked.ack, asked.timestamp),
             std::tuple(tcp::ack, answer.seq, answer.ack, answer.timestamp));
-  EXPECT_EQ(phone.say(""), opened);
+  EXPECT_EQ(client.say(""), opened);
 }
 
-// A phone sends it again and again while a firewall drops it.
+// A client sends it again and again while a firewall drops it.
 TEST_F(Reminding, AnAckThatMadeNoSocketEarnsNoRepeats) {
   for (int ticks = 0; ticks < 100; ++ticks, tick()) {
     flood(200);
     for (int i = 0; i < 30 && ticks < 90; ++i) {
-      Phone phone = next_phone();
-      phone.connect();
-      bench.vanish(phone.flow);
+      Client client = next_client();
+      client.connect();
+      bench.vanish(client.flow);
     }
   }
   EXPECT_LE(reminders.sent(), 500 + 20 * 10);
@@ -352,21 +353,21 @@ TEST_F(Reminding, AnAckThatMadeNoSocketEarnsNoRepeats) {
 TEST_F(Reminding, AProcessThatWakesHasSavedNoMoreThanOneThatRan) {
   for (int ticks = 0; ticks < 10; ++ticks) tick();
   flood(1000);
-  for (int i = 0; i < 900; ++i) next_phone().connect();
+  for (int i = 0; i < 900; ++i) next_client().connect();
   for (const Notice& notice : bench.take_notices()) reminders.take(notice, bench.now);
   reminders.tick(2s, bench.now += 2s);
   EXPECT_THAT(reminders.sent(), ::testing::AllOf(::testing::Ge(500), ::testing::Le(550)));
 }
 
-TEST_F(Reminding, InAStormOfRealPhonesEveryOneWhoseAckWasLostIsAsked) {
+TEST_F(Reminding, InAStormOfRealClientsEveryOneWhoseAckWasLostIsAsked) {
   std::set<uint16_t> waiting;
   for (int ticks = 0; ticks < 60; ++ticks) {
     tick();
     for (const Bytes& reminder : bench.take_sent()) waiting.erase(parsed(reminder).destination_port);
     for (int i = 0; i < 100 && ticks < 40; ++i) {
-      Phone phone = next_phone();
-      phone.dial();
-      i % 4 == 0 ? void(waiting.insert(phone.flow.phone_port)) : void(phone.say(""));
+      Client client = next_client();
+      client.dial();
+      i % 4 == 0 ? void(waiting.insert(client.flow.client_port)) : void(client.say(""));
     }
   }
   EXPECT_THAT(waiting, IsEmpty());

@@ -21,7 +21,7 @@ struct ReplyPaths : ::testing::Test, PromptHost {
   SocketView socket(const Address& /*service*/, const Flow& /*flow*/) override { return {}; }
   std::vector<Notice> take_notices() override { return {}; }
   bool destroy_socket(const Address& /*service*/, const Flow& /*flow*/) override { return false; }
-  void send_to_phone(const Address& /*service*/, const Flow& /*flow*/, const BareSegment& /*segment*/) override {}
+  void send_to_client(const Address& /*service*/, const Flow& /*flow*/, const BareSegment& /*segment*/) override {}
   uint64_t replies_sent() override { return (now - Instant{1h - 1s}) * replies_per_second / 1s; }
   void send_reply_probe(const Segment& probe) override {
     sent.push_back(probe.seq);

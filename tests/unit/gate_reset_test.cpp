@@ -9,14 +9,14 @@ struct Resets : ::testing::TestWithParam<bool>, SmallFleet {
   Resets() : SmallFleet(2, 2) {
     start_vouching();
     call = connect(Call(0, GetParam()));
-    call.phone_seq += 40;  // Past its cookie, which with a stamp is proof by itself.
+    call.client_seq += 40;  // Past its cookie, which with a stamp is proof by itself.
     reply(call);
     run_for(2s);
   }
 
   [[nodiscard]] ModelHost& host() { return backends[call.backend].host; }
 
-  // Whether any backend answers with a RST that the phone would obey. A phone sends again what draws no answer.
+  // Whether any backend answers with a RST that the client would obey. A client sends again what draws no answer.
   bool is_reset_by(const Segment& segment) {
     for (BackendNode& node : backends) node.host.sent.clear();
     for (int copy = 0; copy < 2; ++copy) {
@@ -30,7 +30,7 @@ struct Resets : ::testing::TestWithParam<bool>, SmallFleet {
                                [&](const BackendNode& node) { return std::ranges::any_of(node.host.sent, obeyed); });
   }
 
-  // A later phone gets the 5-tuple, and the other backend.
+  // A later client gets the 5-tuple, and the other backend.
   Call dial_the_other_backend() {
     set_state(call.backend, BackendState::draining);
     Call next(2, GetParam());
@@ -42,9 +42,9 @@ struct Resets : ::testing::TestWithParam<bool>, SmallFleet {
 
   // One that an upload has left far behind, as after a balancer's pause.
   Segment stale_segment_of(Call& upload) {
-    Segment stale = upload.from_phone();
+    Segment stale = upload.from_client();
     stale.payload.resize(100);
-    upload.phone_seq += 10'000'000;
+    upload.client_seq += 10'000'000;
     reply(upload);
     return stale;
   }
@@ -53,13 +53,13 @@ struct Resets : ::testing::TestWithParam<bool>, SmallFleet {
 };
 INSTANTIATE_TEST_SUITE_P(Timestamps, Resets, ::testing::Bool());
 
-TEST_P(Resets, APhoneThatMissedAnAbortIsReset) {
+TEST_P(Resets, AClientThatMissedAnAbortIsReset) {
   host().destroy_socket({}, call.flow);
-  EXPECT_TRUE(is_reset_by(call.from_phone()));
+  EXPECT_TRUE(is_reset_by(call.from_client()));
 }
 
 // A deadline's resets come in bursts, which may overflow the notices.
-TEST_P(Resets, APhoneThatMissedAFinAndThenItsDeadlineIsResetThoughTheNoticeWasLost) {
+TEST_P(Resets, AClientThatMissedAFinAndThenItsDeadlineIsResetThoughTheNoticeWasLost) {
   host().lost_kind = Notice::Kind::aborted;
   set_state(call.backend, BackendState::draining);
   for (int tick = 0; tick < 1000 && host().sockets.contains(call.flow); ++tick) {
@@ -67,36 +67,36 @@ TEST_P(Resets, APhoneThatMissedAFinAndThenItsDeadlineIsResetThoughTheNoticeWasLo
     run_for(10ms);
   }
   ASSERT_FALSE(host().sockets.contains(call.flow));
-  host().view().graves(hash_flow(keys.flow, call.flow)) = {};
+  host().view().closed_records(hash_flow(keys.flow, call.flow)) = {};
   run_for(1min);
   start_balancer(1);  // So that it does not track the call.
   run_for(2s);
-  EXPECT_TRUE(is_reset_by(call.from_phone()));
+  EXPECT_TRUE(is_reset_by(call.from_client()));
 }
 
-TEST_P(Resets, APhoneThatMissedAnAbortIsResetHalfAnHourLaterThoughItsGraveHasGone) {
+TEST_P(Resets, AClientThatMissedAnAbortIsResetHalfAnHourLaterThoughItsClosedRecordHasGone) {
   host().destroy_socket({}, call.flow);
-  host().view().graves(hash_flow(keys.flow, call.flow)) = {};
+  host().view().closed_records(hash_flow(keys.flow, call.flow)) = {};
   for (int minute = 0; minute < 30; ++minute) {
     now += 1min;
     run_for(10ms);
   }
   run_for(2s);
-  EXPECT_TRUE(is_reset_by(call.from_phone()));
+  EXPECT_TRUE(is_reset_by(call.from_client()));
 }
 
-TEST_P(Resets, APhoneWhoseSocketWentInSilenceIsReset) {
+TEST_P(Resets, AClientWhoseSocketWentInSilenceIsReset) {
   host().sockets.clear();
-  EXPECT_TRUE(is_reset_by(call.from_phone()));
+  EXPECT_TRUE(is_reset_by(call.from_client()));
 }
 
-TEST_P(Resets, ARebootedBackendResetsItsPhones) {
+TEST_P(Resets, ARebootedBackendResetsItsClients) {
   reboot(call.backend);
   run_for(2s);
-  EXPECT_TRUE(is_reset_by(call.from_phone()));
+  EXPECT_TRUE(is_reset_by(call.from_client()));
 }
 
-// The independent check saw 181 such phones hang, and three have their first message read twice.
+// The independent check saw 181 such clients hang, and three have their first message read twice.
 TEST_P(Resets, AfterRebootsAndFloodsNoOldHandshakeIsAcceptedAndEachWithAStampIsReset) {
   constexpr uint32_t reboots = 40;
   constexpr uint32_t calls_each = 100;
@@ -109,7 +109,7 @@ TEST_P(Resets, AfterRebootsAndFloodsNoOldHandshakeIsAcceptedAndEachWithAStampIsR
     for (const Call& old : silent) {
       ModelHost& its_host = backends[old.backend].host;
       its_host.sent.clear();
-      send(1, old.from_phone());
+      send(1, old.from_client());
       ASSERT_TRUE(its_host.sockets.empty());
       ASSERT_EQ(its_host.sent.size(), old.timestamps ? 1 : 0);
     }
@@ -126,7 +126,7 @@ TEST_P(Resets, AGateThatLostItsTablesOpensWhatItHadAnswered) {
   --its_host.life;
   start_gate(waiting.backend, true);
   run_for(2s);
-  send(1, waiting.from_phone());
+  send(1, waiting.from_client());
   EXPECT_TRUE(its_host.sockets.contains(waiting.flow));
 }
 
@@ -134,7 +134,7 @@ TEST_P(Resets, AfterARebootThatLosesTheDiskAPeersEntryIsProof) {
   reboot(call.backend, false);
   start_balancer(1);
   run_for(2s);
-  EXPECT_TRUE(is_reset_by(call.from_phone()));
+  EXPECT_TRUE(is_reset_by(call.from_client()));
 }
 
 TEST_P(Resets, AfterARebootThatLosesTheDiskAndEveryEntryOnlyAStampIsProof) {
@@ -142,7 +142,7 @@ TEST_P(Resets, AfterARebootThatLosesTheDiskAndEveryEntryOnlyAStampIsProof) {
   start_balancer(0);
   start_balancer(1);
   run_for(2s);
-  EXPECT_EQ(is_reset_by(call.from_phone()), call.timestamps);
+  EXPECT_EQ(is_reset_by(call.from_client()), call.timestamps);
 }
 
 TEST_P(Resets, AKeepaliveDrawsAResetEvenThen) {
@@ -151,8 +151,8 @@ TEST_P(Resets, AKeepaliveDrawsAResetEvenThen) {
   start_balancer(1);
   run_for(2s);
   call.timestamps = false;
-  --call.phone_seq;
-  KNOWN_ISSUE("Phones that are never told", EXPECT_TRUE(is_reset_by(call.from_phone())));
+  --call.client_seq;
+  KNOWN_ISSUE("Phones that are never told", EXPECT_TRUE(is_reset_by(call.from_client())));
 }
 
 TEST_P(Resets, AHandshakeThatARebootCutShortIsResetThoughItsGateIsInNoTable) {
@@ -162,7 +162,7 @@ TEST_P(Resets, AHandshakeThatARebootCutShortIsResetThoughItsGateIsInNoTable) {
   set_state(waiting.backend, BackendState::draining);
   start_balancer(1);
   run_for(2s);
-  EXPECT_TRUE(is_reset_by(waiting.from_phone()));
+  EXPECT_TRUE(is_reset_by(waiting.from_client()));
 }
 
 TEST_P(Resets, SoIsOneOfWhichNothingIsLeftButItsCookie) {
@@ -172,21 +172,21 @@ TEST_P(Resets, SoIsOneOfWhichNothingIsLeftButItsCookie) {
   set_state(waiting.backend, BackendState::draining);
   start_balancer(1);
   run_for(2s);
-  EXPECT_TRUE(is_reset_by(waiting.from_phone()));
+  EXPECT_TRUE(is_reset_by(waiting.from_client()));
 }
 
-TEST_P(Resets, NobodyResetsAStranger) { EXPECT_FALSE(is_reset_by(Call(2, GetParam()).from_phone())); }
+TEST_P(Resets, NobodyResetsAStranger) { EXPECT_FALSE(is_reset_by(Call(2, GetParam()).from_client())); }
 
 TEST_P(Resets, AResetDrawsNone) {
   host().destroy_socket({}, call.flow);
-  EXPECT_FALSE(is_reset_by(call.from_phone(tcp::rst | tcp::ack)));
+  EXPECT_FALSE(is_reset_by(call.from_client(tcp::rst | tcp::ack)));
 }
 
 TEST_P(Resets, OnlyAStampWithItsClaimNeedsNoAnswerFromASilentMember) {
   backends[1 - call.backend].machine.reset();
   reboot(call.backend);
   run_for(2s);
-  EXPECT_EQ(is_reset_by(call.from_phone()), call.timestamps);
+  EXPECT_EQ(is_reset_by(call.from_client()), call.timestamps);
 }
 
 // The same device dials again from the same port and number, and one balancer never hears the new owner's claims.
@@ -196,26 +196,26 @@ TEST_P(Resets, SilenceOfAnotherMemberProvesNothing) {
   set_state(call.backend, BackendState::draining);
   Call next = connect(Call(0, GetParam()));
   ASSERT_NE(next.backend, call.backend);
-  next.phone_seq += 40;
+  next.client_seq += 40;
   backends[next.backend].machine.reset();
   start_balancer(1);
   run_for(4s);
-  EXPECT_FALSE(is_reset_by(next.from_phone()));
+  EXPECT_FALSE(is_reset_by(next.from_client()));
   next.timestamps = false;
-  EXPECT_FALSE(is_reset_by(next.from_phone()));
+  EXPECT_FALSE(is_reset_by(next.from_client()));
 }
 
 TEST_P(Resets, AGateThatLostItsFilesResetsNobody) {
   start_gate(call.backend);
-  EXPECT_FALSE(is_reset_by(call.from_phone()));
-  EXPECT_EQ(send(1, call.from_phone()), call.backend);
+  EXPECT_FALSE(is_reset_by(call.from_client()));
+  EXPECT_EQ(send(1, call.from_client()), call.backend);
 }
 
 TEST_P(Resets, TheSecondSegmentOfAHandshakeDrawsNoneFromTheTuplesLastOwner) {
   host().destroy_socket({}, call.flow);
   Call next = dial_the_other_backend();
-  next.phone_seq += 1'000;
-  EXPECT_FALSE(is_reset_by(next.from_phone()));
+  next.client_seq += 1'000;
+  EXPECT_FALSE(is_reset_by(next.from_client()));
 }
 
 TEST_P(Resets, AStaleSegmentOfALiveConnectionDrawsNone) { EXPECT_FALSE(is_reset_by(stale_segment_of(call))); }
@@ -223,15 +223,15 @@ TEST_P(Resets, AStaleSegmentOfALiveConnectionDrawsNone) { EXPECT_FALSE(is_reset_
 TEST_P(Resets, AStaleSegmentOfALiveConnectionDrawsNoneFromTheTuplesLastOwner) {
   host().destroy_socket({}, call.flow);
   Call next = dial_the_other_backend();
-  ASSERT_EQ(send(0, next.from_phone()), next.backend);
+  ASSERT_EQ(send(0, next.from_client()), next.backend);
   EXPECT_FALSE(is_reset_by(stale_segment_of(next)));
 }
 
 // Linux takes back its window when it is short of memory.
 TEST_P(Resets, ASegmentBeyondAWindowThatHasShrunkDrawsNone) {
   host().sockets.at(call.flow).window = 0;
-  call.phone_seq += 1'000'000;
-  EXPECT_FALSE(is_reset_by(call.from_phone()));
+  call.client_seq += 1'000'000;
+  EXPECT_FALSE(is_reset_by(call.from_client()));
 }
 
 }  // namespace

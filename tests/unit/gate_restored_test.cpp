@@ -4,14 +4,14 @@
 namespace hover::testing {
 namespace {
 
-TEST(GateRestored, APhoneThatWasAnsweredWhileASocketWasAwayMayContestIt) {
+TEST(GateRestored, AClientThatWasAnsweredWhileASocketWasAwayMayContestIt) {
   ModelBench bench;
   bench.begin();
-  Phone gone(bench, 1, true);
+  Client gone(bench, 1, true);
   gone.connect();
   gone.wait_out_answer();
   auto moved = bench.host.sockets.extract(gone.flow);
-  Phone next = gone.successor();
+  Client next = gone.successor();
   next.dial();
   moved.mapped().is_restored = true;
   bench.host.sockets.insert(std::move(moved));
@@ -21,13 +21,13 @@ TEST(GateRestored, APhoneThatWasAnsweredWhileASocketWasAwayMayContestIt) {
 TEST(GateRestored, AHandshakeThatTheCacheHasLostOpensNoSecondSocketWhileItsFirstIsAway) {
   ModelBench bench;
   bench.begin();
-  Phone phone(bench, 1, true);
-  phone.dial();
+  Client client(bench, 1, true);
+  client.dial();
   bench.lose_handshakes();
-  SocketView& socket = bench.host.sockets[phone.flow];
+  SocketView& socket = bench.host.sockets[client.flow];
   socket.listener = Listener::ready;
   socket.is_away = true;
-  EXPECT_EQ(phone.say(""), dropped(Drop::no_owner));
+  EXPECT_EQ(client.say(""), dropped(Drop::no_owner));
 }
 
 }  // namespace

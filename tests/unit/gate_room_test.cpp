@@ -1,15 +1,15 @@
 // A gate's cap and bound, and the load that its server reports.
 #include "daemon/gate/server/ready_check.hpp"
-#include "gate/placement/doorman.hpp"
+#include "gate/placement/limit_setter.hpp"
 #include "unit/gate_cases.hpp"
 
 namespace hover::testing {
 namespace {
 
 struct Room : ::testing::Test {
-  uint32_t admit(uint32_t phones) {
+  uint32_t admit(uint32_t clients) {
     uint32_t admitted = 0;
-    while (phones-- > 0) admitted += turnstile.admit() ? 1 : 0;
+    while (clients-- > 0) admitted += connection_limit.admit() ? 1 : 0;
     return admitted;
   }
 
@@ -20,97 +20,97 @@ struct Room : ::testing::Test {
     }
   }
 
-  Turnstile turnstile{};
-  Turnstile bookings{};
+  ConnectionLimit connection_limit{};
+  ConnectionLimit bookings{};
   Crowding crowding{};
-  Doorman doorman{turnstile, bookings, crowding};
+  LimitSetter limit_setter{connection_limit, bookings, crowding};
 };
 
 TEST_F(Room, ACapHoldsBetweenTicksAndEachCloseMakesRoomForOne) {
-  doorman.keep_cap(100, 90, false, {});
+  limit_setter.keep_cap(100, 90, false, {});
   EXPECT_EQ(admit(50), 10);
-  doorman.keep_cap(100, 95, false, {});  // Five notices have yet to come.
+  limit_setter.keep_cap(100, 95, false, {});  // Five notices have yet to come.
   EXPECT_EQ(admit(50), 0);
-  doorman.keep_cap(100, 97, false, {});
+  limit_setter.keep_cap(100, 97, false, {});
   EXPECT_EQ(admit(50), 3);
 }
 
 TEST_F(Room, APlaceThatIsGivenBackIsFreeAtOnceAndOnlyOnce) {
-  doorman.keep_cap(100, 100, false, {});
-  turnstile.give_back();
+  limit_setter.keep_cap(100, 100, false, {});
+  connection_limit.give_back();
   EXPECT_EQ(admit(50), 1);
-  turnstile.give_back();
-  doorman.keep_cap(100, 99, false, {});
-  doorman.keep_cap(100, 99, false, {});
+  connection_limit.give_back();
+  limit_setter.keep_cap(100, 99, false, {});
+  limit_setter.keep_cap(100, 99, false, {});
   EXPECT_EQ(admit(50), 1);
 }
 
-TEST_F(Room, ACensusTakesBackThePlacesOfConnectionsThatHaveNotEnded) {
-  doorman.keep_cap(100, 100, false, {});
-  turnstile.give_back();
-  doorman.note_census();
-  doorman.keep_cap(100, 100, false, {});
+TEST_F(Room, ASocketDumpTakesBackThePlacesOfConnectionsThatHaveNotEnded) {
+  limit_setter.keep_cap(100, 100, false, {});
+  connection_limit.give_back();
+  limit_setter.note_socket_dump();
+  limit_setter.keep_cap(100, 100, false, {});
   EXPECT_EQ(admit(50), 0);
 }
 
 TEST_F(Room, ACountThatMayBeTooLowMakesNoRoom) {
-  doorman.keep_cap(100, 100, false, {});
-  doorman.keep_cap(100, 0, true, {});
-  EXPECT_TRUE(turnstile.is_full());
+  limit_setter.keep_cap(100, 100, false, {});
+  limit_setter.keep_cap(100, 0, true, {});
+  EXPECT_TRUE(connection_limit.is_full());
 }
 
 TEST_F(Room, ALoweredCapTakesBackRoomAndALiftedOneAdmitsAll) {
-  doorman.keep_cap(100, 50, false, {});
-  doorman.keep_cap(40, 50, false, {});
+  limit_setter.keep_cap(100, 50, false, {});
+  limit_setter.keep_cap(40, 50, false, {});
   EXPECT_EQ(admit(50), 0);
-  doorman.keep_cap(0, 50, false, {});
+  limit_setter.keep_cap(0, 50, false, {});
   EXPECT_EQ(admit(50), 50);
 }
 
-TEST_F(Room, AnAnsweredSynHoldsAPlaceUntilItsPhoneComesOrIsGivenUp) {
-  doorman.keep_cap(100, 97, false, {});
+TEST_F(Room, AnAnsweredSynHoldsAPlaceUntilItsClientComesOrIsGivenUp) {
+  limit_setter.keep_cap(100, 97, false, {});
   bookings.push_through();
   bookings.push_through();
   EXPECT_TRUE(bookings.is_full());
   EXPECT_EQ(admit(1), 1);
-  doorman.keep_cap(100, 98, false, Instant(1s));
+  limit_setter.keep_cap(100, 98, false, Instant(1s));
   EXPECT_TRUE(bookings.is_full());
-  EXPECT_FALSE(turnstile.is_full());
-  doorman.keep_cap(100, 98, false, Instant(3s));
+  EXPECT_FALSE(connection_limit.is_full());
+  limit_setter.keep_cap(100, 98, false, Instant(3s));
   EXPECT_FALSE(bookings.is_full());
 }
 
 TEST_F(Room, TheFurtherAGateIsOverItsBoundTheLongerItPassesSynsOn) {
-  doorman.hear_bound(1000, {});
-  doorman.keep_bound(1000, {});
+  limit_setter.hear_bound(1000, {});
+  limit_setter.keep_bound(1000, {});
   EXPECT_EQ(rounds_passed_on(), 0);
   crowding.count_answer();
   EXPECT_EQ(rounds_passed_on(), 1);
-  doorman.keep_bound(1030, {});
+  limit_setter.keep_bound(1030, {});
   EXPECT_EQ(rounds_passed_on(), 5);
-  doorman.keep_bound(5000, {});
+  limit_setter.keep_bound(5000, {});
   EXPECT_EQ(rounds_passed_on(), syn_rounds_by_load - 1);
   EXPECT_FALSE(crowding.passes_on({}));  // The balancer has promised no other round.
 }
 
 TEST_F(Room, HandshakesUnderWayCountAgainstTheBound) {
-  doorman.hear_bound(1000, {});
-  doorman.keep_cap(0, 900, false, {});
+  limit_setter.hear_bound(1000, {});
+  limit_setter.keep_cap(0, 900, false, {});
   for (int syn = 0; syn < 130; ++syn) bookings.push_through();
   for (const auto& [now, rounds] : {std::pair{Instant(1s), 5}, {Instant(3s), 0}}) {
-    doorman.keep_cap(0, 900, false, now);
-    doorman.keep_bound(900, now);
+    limit_setter.keep_cap(0, 900, false, now);
+    limit_setter.keep_bound(900, now);
     EXPECT_EQ(rounds_passed_on(), rounds);
-    EXPECT_FALSE(turnstile.is_full() || bookings.is_full());
+    EXPECT_FALSE(connection_limit.is_full() || bookings.is_full());
   }
 }
 
 TEST_F(Room, AFloodPutsNoGateOverItsBoundAndExcusesNoneThatIs) {
   for (const auto& [connections, passes_on] : {std::pair{500, false}, {1100, true}}) {
     for (Instant now{connections * 1s}; now < Instant{connections * 1s + 6s}; now += 100ms) {
-      doorman.hear_bound(1000, now);
-      doorman.keep_cap(0, connections, false, now);
-      doorman.keep_bound(connections, now);
+      limit_setter.hear_bound(1000, now);
+      limit_setter.keep_cap(0, connections, false, now);
+      limit_setter.keep_bound(connections, now);
       admit(10);
       for (int syn = 0; syn < 1000; ++syn) {
         bookings.push_through();
@@ -122,11 +122,11 @@ TEST_F(Room, AFloodPutsNoGateOverItsBoundAndExcusesNoneThatIs) {
 }
 
 TEST_F(Room, ABoundLapsesWithoutAController) {
-  doorman.hear_bound(1000, {});
-  doorman.hear_bound(0, Instant(4s));
-  doorman.keep_bound(1001, Instant(4s));
+  limit_setter.hear_bound(1000, {});
+  limit_setter.hear_bound(0, Instant(4s));
+  limit_setter.keep_bound(1001, Instant(4s));
   EXPECT_EQ(rounds_passed_on(), 1);
-  doorman.keep_bound(1001, Instant(5s));
+  limit_setter.keep_bound(1001, Instant(5s));
   EXPECT_EQ(rounds_passed_on(), 0);
 }
 
@@ -150,23 +150,23 @@ TEST(ReportedLoad, IsTheWholeBody) {
 
 // clang-format off
 const Case cases[] = {
-{"AFullBackendLeavesASynToAnotherAndKeepsWhatItHas", [](Phone& phone, Bench& bench) {
-  bench.tables().turnstile.stop_at(1);
-  Phone other = phone;
-  ++other.flow.phone_port;
-  phone.dial();
-  EXPECT_EQ(phone.say(""), opened);
+{"AFullBackendLeavesASynToAnotherAndKeepsWhatItHas", [](Client& client, Bench& bench) {
+  bench.tables().connection_limit.stop_at(1);
+  Client other = client;
+  ++other.flow.client_port;
+  client.dial();
+  EXPECT_EQ(client.say(""), opened);
   EXPECT_EQ(other.send(other.syn()), bounced);
-  expect_conversation(phone, bench);
+  expect_conversation(client, bench);
 }},
-{"APhoneWhoseBackendFillsDuringItsHandshakeWaitsForRoom", [](Phone& phone, Bench& bench) {
-  phone.dial();
-  bench.tables().turnstile.stop_at(bench.tables().turnstile.passed());
-  EXPECT_EQ(phone.say(""), (Fate{Action::drop, Drop::not_opened}));
-  EXPECT_FALSE(has_reset(phone.hear()));
-  EXPECT_EQ(bench.socket(phone.flow).state, SocketState::none);
-  bench.tables().turnstile.lift_cap();
-  EXPECT_EQ(phone.say("hello"), opened);
+{"APhoneWhoseBackendFillsDuringItsHandshakeWaitsForRoom", [](Client& client, Bench& bench) {
+  client.dial();
+  bench.tables().connection_limit.stop_at(bench.tables().connection_limit.passed());
+  EXPECT_EQ(client.say(""), (Fate{Action::drop, Drop::not_opened}));
+  EXPECT_FALSE(has_reset(client.hear()));
+  EXPECT_EQ(bench.socket(client.flow).state, SocketState::none);
+  bench.tables().connection_limit.lift_cap();
+  EXPECT_EQ(client.say("hello"), opened);
 }},
 };
 // clang-format on

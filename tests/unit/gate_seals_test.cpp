@@ -99,30 +99,30 @@ struct BusyGate : ::testing::Test {
 };
 
 TEST_F(BusyGate, LateCopiesOfASynAndAFirstSegmentOpenNothingEvenIfAFloodFollows) {
-  Phone phone(bench, 1, false);
-  Phone copy_of_syn = phone;
-  phone.dial();
-  Phone copy_of_segment = phone;
-  ASSERT_EQ(phone.say("hello"), opened);
-  bench.abort(phone.flow);
+  Client client(bench, 1, false);
+  Client copy_of_syn = client;
+  client.dial();
+  Client copy_of_segment = client;
+  ASSERT_EQ(client.say("hello"), opened);
+  bench.abort(client.flow);
   overrun();
-  ASSERT_FALSE(bench.view().is_spent(phone.hash(), copy_of_segment.server_seq - 1, bench.clock_ms()));
+  ASSERT_FALSE(bench.view().is_spent(client.hash(), copy_of_segment.server_seq - 1, bench.clock_ms()));
   EXPECT_NE(copy_of_syn.dial().seq, copy_of_segment.server_seq - 1);
   bench.lose_handshakes();
   EXPECT_NE(copy_of_segment.say("hello"), opened);
 }
 
 TEST_F(BusyGate, AHandshakeThatWaitsThroughManyTurnsAndThenAFloodStillOpens) {
-  Phone phone(bench, 1, false);
-  phone.dial();
+  Client client(bench, 1, false);
+  client.dial();
   overrun();
   bench.lose_handshakes();
   overrun();
-  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(client.say("hello"), opened);
 }
 
 TEST_F(BusyGate, AHandshakeThatAFloodPushedOutOutlastsAWholeTurn) {
-  Phone in_flood(bench, 2, false);
+  Client in_flood(bench, 2, false);
   overrun(3);
   in_flood.dial();
   bench.lose_handshakes();
@@ -131,7 +131,7 @@ TEST_F(BusyGate, AHandshakeThatAFloodPushedOutOutlastsAWholeTurn) {
 }
 
 TEST_F(BusyGate, AHandshakeThatAFloodPushedOutOutlastsManyTurns) {
-  Phone in_flood(bench, 2, false);
+  Client in_flood(bench, 2, false);
   in_flood.dial();
   bench.lose_handshakes();
   overrun();
@@ -141,15 +141,15 @@ TEST_F(BusyGate, AHandshakeThatAFloodPushedOutOutlastsManyTurns) {
 TEST_F(BusyGate, ACookieThatWasSpentAfterItsReprieveNeverOpensAgain) {
   bench.lose_handshakes();
   for (uint32_t number = 1; number <= 10; ++number) {
-    Phone phone(bench, number, false);
-    phone.dial();
+    Client client(bench, number, false);
+    client.dial();
     overrun(4);
-    Phone copy_of_segment = phone;
-    ASSERT_EQ(phone.say("hello"), opened);
-    bench.abort(phone.flow);
+    Client copy_of_segment = client;
+    ASSERT_EQ(client.say("hello"), opened);
+    bench.abort(client.flow);
     for (int tick = 0; tick < 50; ++tick) {
       overrun(1);
-      ASSERT_NE(Phone(copy_of_segment).say("hello"), opened) << tick;
+      ASSERT_NE(Client(copy_of_segment).say("hello"), opened) << tick;
     }
   }
 }
@@ -168,25 +168,25 @@ TEST_F(BusyGate, TheFakesOfAFloodPushOutNoSpentCookie) {
 }
 
 TEST_F(BusyGate, TheNextProcessRenewsAReprieveFromTheCacheOrTheFile) {
-  Phone phone(bench, 1, false);
-  phone.dial();
+  Client client(bench, 1, false);
+  client.dial();
   overrun();
   seals.emplace(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
   const Bytes file = seals->take_to_store(bench.clock_ms()).value();
   bench.lose_handshakes();
   seals.emplace(bench.view(), bench.tables().life, file, bench.clock_ms());
   overrun();
-  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(client.say("hello"), opened);
 }
 
 TEST_F(BusyGate, AHandshakeOutlastsAFloodAndThenTheLossOfTheProcessAndItsFile) {
-  Phone phone(bench, 1, false);
-  phone.dial();
+  Client client(bench, 1, false);
+  client.dial();
   overrun();
   bench.lose_handshakes();
   seals.emplace(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
   overrun();
-  EXPECT_EQ(phone.say("hello"), opened);
+  EXPECT_EQ(client.say("hello"), opened);
 }
 
 }  // namespace

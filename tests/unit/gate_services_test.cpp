@@ -30,29 +30,29 @@ SharedFormerDoors doors_left_by(const ServiceEntry& service) {
       FormerDoors{{name_of_door(service.ipv4, port), service.name}, {name_of_door(service.ipv6, port), service.name}});
 }
 
-// A phone that may call any service.
+// A client that may call any service.
 struct Caller {
   Caller(Bench& bench, uint32_t number, const ServiceEntry& service)
-      : phone(bench, number), address(phone.is_ipv4() ? service.ipv4 : service.ipv6) {
-    phone.flow.service_port = service.listeners.at(0).port;
-    phone.flow.called = called_at(test_service, address);
+      : client(bench, number), address(client.is_ipv4() ? service.ipv4 : service.ipv6) {
+    client.flow.service_port = service.listeners.at(0).port;
+    client.flow.called = called_at(test_service, address);
   }
 
   Fate send(Segment segment) {
     segment.destination = address;
-    return phone.send(segment);
+    return client.send(segment);
   }
   // The fate of its ACK, or of its SYN if that is not answered.
   Fate connect() {
-    if (const Fate fate = send(phone.syn()); fate != answered) return fate;
-    const Packet answer = parsed(phone.bench.take_sent().back());
+    if (const Fate fate = send(client.syn()); fate != answered) return fate;
+    const Packet answer = parsed(client.bench.take_sent().back());
     EXPECT_EQ(answer.source, address);
-    phone.hear_answer(answer);
+    client.hear_answer(answer);
     return speak();
   }
-  Fate speak() { return send(phone.next()); }
+  Fate speak() { return send(client.next()); }
 
-  Phone phone;
+  Client client;
   Address address;
 };
 
@@ -64,12 +64,12 @@ struct GateServices : GatePart {
   }
   void run_for(Duration time) {
     for (const Instant end = bench.now + time; bench.now <= end; bench.now += 1s) {
-      tenancy->finish_census(bench.host.census(), bench.now);
-      closing.finish_census(bench.host.census());
+      tenancy->finish_socket_dump(bench.host.socket_dump(), bench.now);
+      closing.finish_socket_dump(bench.host.socket_dump());
       closing.tick(1s, bench.now);
     }
   }
-  Caller caller(const ServiceEntry& service) { return {bench, phones++, service}; }
+  Caller caller(const ServiceEntry& service) { return {bench, clients++, service}; }
   [[nodiscard]] std::vector<Address> held() const { return HeldAddresses(bench.view()).all(); }
 
   std::optional<Tenancy> tenancy{std::in_place, bench.view(), bench.host};
@@ -80,10 +80,10 @@ struct GateServices : GatePart {
                          [this](uint64_t /*services*/, Instant now) { return has_quorum ? now + 1s : Instant::min(); }};
 };
 
-TEST_F(GateServices, AHostTakesOnlyItsOwnPoolsPhonesWhateverItListensOn) {
+TEST_F(GateServices, AHostTakesOnlyItsOwnPoolsClientsWhateverItListensOn) {
   for (const std::string pool : {"default", "default", "media", "media"}) {
     follow({chat(), media("media")}, pool);
-    EXPECT_EQ(Caller(bench, phones, chat()).connect(), pool == "default" ? opened : bounced);
+    EXPECT_EQ(Caller(bench, clients, chat()).connect(), pool == "default" ? opened : bounced);
     EXPECT_EQ(caller(media("media")).connect(), pool == "media" ? opened : bounced);
   }
 }
@@ -101,7 +101,7 @@ TEST_F(GateServices, AnAddressStaysWhileItHasSocketsEvenOverARestart) {
   follow({chat(), media("default")});
   Caller old = caller(media("default"));
   ASSERT_EQ(old.connect(), opened);
-  bench.host.transmit(old.phone.flow, tcp::ack);  // The handshake is over once its socket has been seen.
+  bench.host.transmit(old.client.flow, tcp::ack);  // The handshake is over once its socket has been seen.
   follow({chat(), media("media")});
   tenancy.emplace(bench.view(), bench.host);
   follow({chat(), media("media")});
@@ -110,7 +110,7 @@ TEST_F(GateServices, AnAddressStaysWhileItHasSocketsEvenOverARestart) {
   EXPECT_EQ(old.speak(), delivered);
   EXPECT_EQ(Caller(bench, 100, media("media")).connect(), bounced);
 
-  bench.vanish(old.phone.flow);
+  bench.vanish(old.client.flow);
   run_for(Tenancy::linger / 2);
   EXPECT_EQ(held().size(), 3) << "the socket may be on the move";
   run_for(Tenancy::linger / 2);
@@ -119,11 +119,11 @@ TEST_F(GateServices, AnAddressStaysWhileItHasSocketsEvenOverARestart) {
 
 TEST_F(GateServices, AnAddressStaysForAHandshakeThatBeganThereAndNoLonger) {
   follow({chat(), media("default")});
-  ASSERT_EQ(Caller(bench, 0, media("default")).send(Caller(bench, 0, media("default")).phone.syn()), answered);
+  ASSERT_EQ(Caller(bench, 0, media("default")).send(Caller(bench, 0, media("default")).client.syn()), answered);
   follow({chat(), media("media")});
   run_for(30min);
   EXPECT_EQ(held().size(), 4);
-  ASSERT_EQ(Caller(bench, 1, chat()).send(Caller(bench, 1, chat()).phone.syn()), answered);
+  ASSERT_EQ(Caller(bench, 1, chat()).send(Caller(bench, 1, chat()).client.syn()), answered);
   run_for(6min);
   EXPECT_THAT(held(), UnorderedElementsAre(chat().ipv4, chat().ipv6));
 }
@@ -146,7 +146,7 @@ TEST_F(GateServices, AProcessWithNoSetKnowsTheDoorsAndSocketsOfTheLast) {
   Caller old(bench, 1, media("default"));
   ASSERT_EQ(old.connect(), opened);
   EXPECT_EQ(Tenancy(bench.view(), bench.host).doors(), tenancy->doors());
-  const Lookup lookup{1, old.phone.flow, Proof::seq_and_ack, old.phone.phone_seq, old.phone.server_seq};
+  const Lookup lookup{1, old.client.flow, Proof::seq_and_ack, old.client.client_seq, old.client.server_seq};
   EXPECT_EQ(answer_lookup(bench.view(), bench.host, lookup).ownership, Ownership::established);
 }
 
@@ -164,7 +164,7 @@ TEST_F(GateServices, OnlyTheDeadlineOfARemovalClosesConnectionsAndOnlyThatServic
   follow({chat(), media("another", ServiceStage::closing)});
   run_for(1s);
   EXPECT_EQ(closing.closed(), 1);
-  EXPECT_EQ(bench.socket(doomed.phone.flow).state, SocketState::none);
+  EXPECT_EQ(bench.socket(doomed.client.flow).state, SocketState::none);
   EXPECT_EQ(spared.speak(), delivered);
 }
 
@@ -193,7 +193,7 @@ TEST_F(GateServices, AGateThatMissesAllOfClosingStillClosesTheConnections) {
   has_quorum = true;
   run_for(2 * Tenancy::linger);
   EXPECT_EQ(closing.closed(), 1);
-  EXPECT_FALSE(closing.needs_census());
+  EXPECT_FALSE(closing.needs_socket_dump());
 }
 
 TEST_F(GateServices, AProcessClosesAtAFormerDoorWhatTheLastOneDidNotGetTo) {
@@ -204,13 +204,13 @@ TEST_F(GateServices, AProcessClosesAtAFormerDoorWhatTheLastOneDidNotGetTo) {
   ServiceClosing next{bench.view(), claims, bench.host, [](uint64_t /*services*/, Instant now) { return now + 1s; }};
   next.follow(fleet_of({chat()}), former);
   for (int round = 0; round < 3; ++round) {
-    next.finish_census(bench.host.census());
+    next.finish_socket_dump(bench.host.socket_dump());
     next.tick(4s, bench.now += 4s);
   }
   EXPECT_EQ(next.closed(), 1);
   ServiceClosing last{bench.view(), claims, bench.host, nullptr};
   last.follow(fleet_of({chat()}), former);
-  EXPECT_FALSE(last.needs_census()) << "the door has been found empty";
+  EXPECT_FALSE(last.needs_socket_dump()) << "the door has been found empty";
 }
 
 TEST_F(GateServices, AGateClosesNothingAtAFormerDoorThatItDidNotSeeGo) {
@@ -233,7 +233,7 @@ TEST_F(GateServices, AGateKnowsEveryAddressOfTheFleetAndHoldsOnlyItsOwn) {
   EXPECT_EQ(held().size(), 2);
   for (const ServiceEntry& service : services) {
     for (const Caller& one : {caller(service), caller(service)})
-      ASSERT_EQ(address_for(bench.view(), one.phone.flow), one.address);
+      ASSERT_EQ(address_for(bench.view(), one.client.flow), one.address);
   }
 }
 
@@ -248,14 +248,14 @@ TEST_F(GateServices, AnAilmentNamesAnyServiceButTheDefault) {
 struct GateServicesOnLinux : ::testing::Test {
   ~GateServicesOnLinux() override { std::memset(static_cast<void*>(bench.view().services), 0, sizeof(ServiceTable)); }
 
-  void mend() { ASSERT_THAT(bench.wiring().mend(bench.wiring().plan()).fault, IsEmpty()); }
+  void mend() { ASSERT_THAT(bench.host_setup().mend(bench.host_setup().plan()).fault, IsEmpty()); }
 
   KernelBench bench;
-  LinuxHost host{bench.programs, bench.wiring()};
+  LinuxHost host{bench.programs, bench.host_setup()};
   Tenancy tenancy{bench.view(), host};
 };
 
-TEST_F(GateServicesOnLinux, OnePhonePortCallsTwoAddressesOnceTheHostHasBoth) {
+TEST_F(GateServicesOnLinux, OneClientPortCallsTwoAddressesOnceTheHostHasBoth) {
   const SharedServices services = fleet_of({chat(), media("default")});
   tenancy.follow(services, "default");
   EXPECT_EQ(Caller(bench, 0, media("default")).connect(), bounced);
@@ -265,23 +265,23 @@ TEST_F(GateServicesOnLinux, OnePhonePortCallsTwoAddressesOnceTheHostHasBoth) {
     for (const ServiceEntry& service : *services) {
       Caller one(bench, number, service);
       ASSERT_EQ(one.connect(), opened);
-      const Census listed = TcpSockets().list(HeldAddresses(bench.view()));
-      EXPECT_EQ(std::ranges::count(listed.all(), one.phone.flow, &Sighting::flow), 1);
-      EXPECT_EQ(one.send(one.phone.next("hello")), delivered);
+      const SocketDump listed = TcpSockets().list(HeldAddresses(bench.view()));
+      EXPECT_EQ(std::ranges::count(listed.all(), one.client.flow, &SocketEntry::flow), 1);
+      EXPECT_EQ(one.send(one.client.next("hello")), delivered);
       const Packet reply = parsed(bench.take_sent().back());
       EXPECT_EQ(reply.source, one.address);
-      EXPECT_TRUE(is_own_stamp(bench.tables(), one.phone.hash(), reply.timestamp));
+      EXPECT_TRUE(is_own_stamp(bench.tables(), one.client.hash(), reply.timestamp));
     }
   }
 }
 
-TEST_F(GateServicesOnLinux, AnotherPoolsPhonesCanBeResetAndTheHostsOwnAddressIsNeverServed) {
+TEST_F(GateServicesOnLinux, AnotherPoolsClientsCanBeResetAndTheHostsOwnAddressIsNeverServed) {
   tenancy.follow(fleet_of({chat(), media("media")}), "default");
   mend();
   EXPECT_EQ(Caller(bench, 0, {"", Address::of(Bench::self), {}, {{5222}}}).connect(), bounced);
   for (const uint32_t number : {0, 1}) {
     const Caller one(bench, number, media("media"));
-    host.send_to_phone(address_for(bench.view(), one.phone.flow), one.phone.flow, reset_for(7));
+    host.send_to_client(address_for(bench.view(), one.client.flow), one.client.flow, reset_for(7));
     KernelBench::settle();
     const Packet sent = parsed(bench.take_sent().at(0));
     EXPECT_EQ(std::tuple(sent.source, sent.flags, sent.seq), std::tuple(one.address, tcp::rst, 7U));

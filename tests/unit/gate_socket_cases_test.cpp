@@ -7,9 +7,9 @@ namespace {
 // clang-format off
 const std::vector<Case> cases = {
 // ---- Open sockets ----
-{"BothNumbersMustFitTheSocket", [](Phone& phone, Bench& bench) {
-  phone.connect();
-  expect_conversation(phone, bench);
+{"BothNumbersMustFitTheSocket", [](Client& client, Bench& bench) {
+  client.connect();
+  expect_conversation(client, bench);
   struct Row { int32_t seq_by, ack_by; uint8_t flags; Fate fate; };
   for (const auto [seq_by, ack_by, flags, fate] : std::vector<Row>{
            {-5, -4, tcp::ack, delivered},  // A keepalive from before the first byte of each side.
@@ -22,84 +22,84 @@ const std::vector<Case> cases = {
            {-2, 0, tcp::rst, bounced},
            {far, 0, tcp::rst, bounced},
            {0, 0, tcp::syn | tcp::ack, bounced}}) {
-    EXPECT_EQ(phone.send(phone.shifted(seq_by, ack_by, flags)), fate) << seq_by << ", " << ack_by;
+    EXPECT_EQ(client.send(client.shifted(seq_by, ack_by, flags)), fate) << seq_by << ", " << ack_by;
   }
-  EXPECT_FALSE(has_reset(phone.hear()));
-  expect_conversation(phone, bench);
+  EXPECT_FALSE(has_reset(client.hear()));
+  expect_conversation(client, bench);
 }},
-{"AConnectionCarriesOnRoundTheEndOfTheSequenceSpace", [](Phone& phone, Bench& bench) {
-  phone.phone_seq = UINT32_MAX - 2;
-  phone.connect();
-  for (int turn = 0; turn < 2; ++turn) expect_conversation(phone, bench);
+{"AConnectionCarriesOnRoundTheEndOfTheSequenceSpace", [](Client& client, Bench& bench) {
+  client.client_seq = UINT32_MAX - 2;
+  client.connect();
+  for (int turn = 0; turn < 2; ++turn) expect_conversation(client, bench);
 }},
-{"AnIcmpErrorMustQuoteWhatTheSocketSent", [](Phone& phone, Bench& bench) {
-  EXPECT_EQ(phone.send(phone.too_big(phone.server_seq, 1400)), bounced);
-  phone.connect();
-  bench.write(phone.flow, "lost");
-  EXPECT_EQ(phone.send(phone.too_big(phone.server_seq + 5, 1400)), bounced);
-  EXPECT_EQ(phone.send(phone.too_big(phone.server_seq, 1400)), delivered);
+{"AnIcmpErrorMustQuoteWhatTheSocketSent", [](Client& client, Bench& bench) {
+  EXPECT_EQ(client.send(client.too_big(client.server_seq, 1400)), bounced);
+  client.connect();
+  bench.write(client.flow, "lost");
+  EXPECT_EQ(client.send(client.too_big(client.server_seq + 5, 1400)), bounced);
+  EXPECT_EQ(client.send(client.too_big(client.server_seq, 1400)), delivered);
 }},
-{"AResetThatIsNotExactIsChallengedAndEndsNothing", [](Phone& phone, Bench& bench) {
-  phone.connect();
-  EXPECT_EQ(phone.send(phone.shifted(100, 0, tcp::rst)), delivered);
-  EXPECT_EQ(phone.listen().flags, tcp::ack);
-  expect_conversation(phone, bench);
+{"AResetThatIsNotExactIsChallengedAndEndsNothing", [](Client& client, Bench& bench) {
+  client.connect();
+  EXPECT_EQ(client.send(client.shifted(100, 0, tcp::rst)), delivered);
+  EXPECT_EQ(client.listen().flags, tcp::ack);
+  expect_conversation(client, bench);
 }},
-{"ALateCopyOfTheSynEndsNothing", [](Phone& phone, Bench& bench) {
-  const Segment syn = phone.syn();
-  phone.connect();
-  EXPECT_EQ(phone.send(syn), delivered);
-  EXPECT_EQ(phone.listen().flags, tcp::ack);
-  expect_conversation(phone, bench);
+{"ALateCopyOfTheSynEndsNothing", [](Client& client, Bench& bench) {
+  const Segment syn = client.syn();
+  client.connect();
+  EXPECT_EQ(client.send(syn), delivered);
+  EXPECT_EQ(client.listen().flags, tcp::ack);
+  expect_conversation(client, bench);
 }},
-{"AnOpenSocketNeedsNothingThatTheGateRemembers", [](Phone& phone, Bench& bench) {
-  phone.connect();
+{"AnOpenSocketNeedsNothingThatTheGateRemembers", [](Client& client, Bench& bench) {
+  client.connect();
   bench.begin();
   bench.tables().answers_until_ms.set(0);
   bench.set_listener(Listener::none);
-  expect_conversation(phone, bench);
-  expect_stamp(phone, parsed(phone.last_heard));
+  expect_conversation(client, bench);
+  expect_stamp(client, parsed(client.last_heard));
 }},
 
 // ---- Stamps ----
-{"EverySegmentCarriesTheStampAndNoneGoesBack", [](Phone& phone, Bench& bench) {
-  phone.connect();
+{"EverySegmentCarriesTheStampAndNoneGoesBack", [](Client& client, Bench& bench) {
+  client.connect();
   for (const bool closes : {false, true}) {
-    const uint32_t before = phone.echo;
-    closes ? phone.be_hung_up_on() : expect_conversation(phone, bench);
-    expect_stamp(phone, parsed(phone.last_heard));
-    EXPECT_FALSE(after(before, phone.echo));
+    const uint32_t before = client.echo;
+    closes ? client.be_hung_up_on() : expect_conversation(client, bench);
+    expect_stamp(client, parsed(client.last_heard));
+    EXPECT_FALSE(after(before, client.echo));
   }
 }},
-{"ATimeWaitRepeatsItsLastStamp", [](Phone& phone, Bench& /*bench*/) {
-  phone.connect();
-  phone.be_hung_up_on();
-  const uint32_t last = phone.echo;
-  EXPECT_EQ(phone.send(phone.shifted(-1, 0, tcp::fin | tcp::ack)), delivered);
-  EXPECT_EQ(phone.listen().timestamp, last);
+{"ATimeWaitRepeatsItsLastStamp", [](Client& client, Bench& /*bench*/) {
+  client.connect();
+  client.be_hung_up_on();
+  const uint32_t last = client.echo;
+  EXPECT_EQ(client.send(client.shifted(-1, 0, tcp::fin | tcp::ack)), delivered);
+  EXPECT_EQ(client.listen().timestamp, last);
 }},
-{"ASocketKeepsForLifeTheRuleThatItOpenedUnder", [](Phone& phone, Bench& bench) {
+{"ASocketKeepsForLifeTheRuleThatItOpenedUnder", [](Client& client, Bench& bench) {
   for (int switches = 0; switches < 4; ++switches) {
-    ++phone.flow.phone_port;
-    phone.echo = 0;
+    ++client.flow.client_port;
+    client.echo = 0;
     bench.tables().stamps = switches / 2 != 0;
-    const uint32_t first = phone.dial().timestamp;
-    EXPECT_EQ(Stamp::is_one(first, phone.hash()), bench.tables().stamps && phone.timestamps);
-    const bool stamped = (bench.tables().stamps = switches % 2 != 0) && phone.timestamps;
-    EXPECT_EQ(phone.say(""), opened);
+    const uint32_t first = client.dial().timestamp;
+    EXPECT_EQ(Stamp::is_one(first, client.hash()), bench.tables().stamps && client.timestamps);
+    const bool stamped = (bench.tables().stamps = switches % 2 != 0) && client.timestamps;
+    EXPECT_EQ(client.say(""), opened);
     bench.tables().stamps = !bench.tables().stamps;
-    expect_conversation(phone, bench);
-    EXPECT_EQ(bench.socket(phone.flow).stamped, stamped);
-    EXPECT_EQ(Stamp::is_one(phone.echo, phone.hash()), stamped);
-    EXPECT_FALSE(after(first, phone.echo));
+    expect_conversation(client, bench);
+    EXPECT_EQ(bench.socket(client.flow).stamped, stamped);
+    EXPECT_EQ(Stamp::is_one(client.echo, client.hash()), stamped);
+    EXPECT_FALSE(after(first, client.echo));
   }
 }},
-{"AGateThatLacksItsIdLetsNoWrongStampOut", [](Phone& phone, Bench& bench) {
-  phone.connect();
+{"AGateThatLacksItsIdLetsNoWrongStampOut", [](Client& client, Bench& bench) {
+  client.connect();
   bench.tables().has_id = false;
-  bench.write(phone.flow, "wait");
-  EXPECT_EQ(phone.hear().empty(), phone.timestamps);
-  bench.vanish(phone.flow);
+  bench.write(client.flow, "wait");
+  EXPECT_EQ(client.hear().empty(), client.timestamps);
+  bench.vanish(client.flow);
 }},
 };
 // clang-format on

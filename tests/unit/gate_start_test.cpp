@@ -12,7 +12,7 @@ TEST(GateStart, AGateThatTellsABalancerThatItAcceptsAnswersSynsBeforeItsNextTick
   fleet.now += 150ms;
   fleet.balancers[0].machine->tick(fleet.now);
   ASSERT_TRUE(fleet.status(0).accepting);
-  EXPECT_EQ(fleet.send(0, Call(1).from_phone(tcp::syn)), 0);
+  EXPECT_EQ(fleet.send(0, Call(1).from_client(tcp::syn)), 0);
 }
 
 TEST(GateStart, AGateThatIsUndrainedLooksAtItsServerBeforeItSaysThatItAccepts) {
@@ -22,7 +22,7 @@ TEST(GateStart, AGateThatIsUndrainedLooksAtItsServerBeforeItSaysThatItAccepts) {
   fleet.backends[0].host.listener = Listener::none;
   fleet.set_state(0, BackendState::active);
   fleet.balancers[0].machine->tick(fleet.now);
-  std::ignore = fleet.send(0, Call(1).from_phone(tcp::syn));
+  std::ignore = fleet.send(0, Call(1).from_client(tcp::syn));
   ASSERT_EQ(fleet.backends[0].machine->stats(fleet.now).standing.entry.state, BackendState::active);
   EXPECT_FALSE(fleet.status(0).accepting);
 }
@@ -43,7 +43,8 @@ TEST(GateStart, ADenseGateAnswersBeforeItHasItsClaimsAndBalancersKeepTheOldOnes)
   SmallFleet fleet(1, 1);
   fleet.connect_many(1);
   auto& sockets = fleet.backends[0].host.sockets;
-  for (uint64_t phone = 1; phone < 100'000; ++phone) sockets[{{0xb80d0120, phone}, 1, 5222}].state = SocketState::open;
+  for (uint64_t client = 1; client < 100'000; ++client)
+    sockets[{{0xb80d0120, client}, 1, 5222}].state = SocketState::open;
   fleet.start_gate(0);
   fleet.run_for(3s);
   const auto claims = fleet.load(0).claims;
@@ -98,15 +99,15 @@ TEST(GateStart, AGateThatStandsByInvitesNobodyHoweverLongThatTakes) {
   EXPECT_TRUE(fleet.status(0).accepting);
 }
 
-TEST(GateStart, AGateThatStandsByStillTakesInItsCensus) {
+TEST(GateStart, AGateThatStandsByStillTakesInItsSocketDump) {
   constexpr uint32_t sockets = 20'000;  // That takes several steps.
   SmallFleet fleet(1, 1);
   ModelHost& host = fleet.backends[0].host;
-  for (uint32_t phone = 0; phone < sockets; ++phone) host.sockets[Call(phone).flow].state = SocketState::open;
+  for (uint32_t client = 0; client < sockets; ++client) host.sockets[Call(client).flow].state = SocketState::open;
   fleet.start_gate(0);
   Gate& gate = *fleet.backends[0].machine;
-  ASSERT_TRUE(gate.begin_census(fleet.now));
-  gate.finish_census(host.census(), fleet.now);
+  ASSERT_TRUE(gate.begin_socket_dump(fleet.now));
+  gate.finish_socket_dump(host.socket_dump(), fleet.now);
   ASSERT_TRUE(fleet.status(0).is_counting);
   for (int step = 0; step < 10; ++step) gate.stand_by(fleet.now);
   EXPECT_FALSE(fleet.status(0).is_counting);

@@ -8,23 +8,23 @@ using ::testing::IsEmpty;
 
 // clang-format off
 const std::vector<Case> cases = {
-{"AStrangersPacketBouncesUnchangedAndOnlyOnce", [](Phone& phone, Bench& /*bench*/) {
-  phone.echo = Stamp{Bench::id, 0}.write(phone.hash());
+{"AStrangersPacketBouncesUnchangedAndOnlyOnce", [](Client& client, Bench& /*bench*/) {
+  client.echo = Stamp{Bench::id, 0}.write(client.hash());
   for (const uint8_t flags : std::array<uint8_t, 4>{tcp::ack, tcp::rst, tcp::fin | tcp::ack, tcp::syn | tcp::ack}) {
-    const Bytes packet = build_segment(phone.next("who?", flags));
-    EXPECT_EQ(phone.send(packet, {Bench::id, Leg::to_gate, Evidence::stamp, 0, 9}), bounced);
-    EXPECT_EQ(phone.datagram, labelled({Bench::id, Leg::bounce, Evidence::stamp, 0, 9}, packet));
-    EXPECT_EQ(phone.send(packet, {.evidence = Evidence::lookup}), dropped(Drop::no_owner));
+    const Bytes packet = build_segment(client.next("who?", flags));
+    EXPECT_EQ(client.send(packet, {Bench::id, Leg::to_gate, Evidence::stamp, 0, 9}), bounced);
+    EXPECT_EQ(client.datagram, labelled({Bench::id, Leg::bounce, Evidence::stamp, 0, 9}, packet));
+    EXPECT_EQ(client.send(packet, {.evidence = Evidence::lookup}), dropped(Drop::no_owner));
   }
-  EXPECT_THAT(phone.hear(), IsEmpty());
+  EXPECT_THAT(client.hear(), IsEmpty());
 }},
-{"OnlyABalancerIsHeard", [](Phone& phone, Bench& /*bench*/) {
-  EXPECT_EQ(phone.send(build_segment(phone.syn()), {}, Bench::router), dropped(Drop::untrusted_source));
-  EXPECT_EQ(phone.send(phone.syn(), {.leg = Leg::detour}), dropped(Drop::bad_tunnel));
+{"OnlyABalancerIsHeard", [](Client& client, Bench& /*bench*/) {
+  EXPECT_EQ(client.send(build_segment(client.syn()), {}, Bench::router), dropped(Drop::untrusted_source));
+  EXPECT_EQ(client.send(client.syn(), {.leg = Leg::detour}), dropped(Drop::bad_tunnel));
 }},
-{"EachBadPacketIsDroppedForItsReason", [](Phone& phone, Bench& /*bench*/) {
-  const Bytes syn = build_segment(phone.syn());
-  const bool ipv4 = phone.is_ipv4();
+{"EachBadPacketIsDroppedForItsReason", [](Client& client, Bench& /*bench*/) {
+  const Bytes syn = build_segment(client.syn());
+  const bool ipv4 = client.is_ipv4();
   const size_t tcp_at = parsed(syn).transport_at;
   struct Row { size_t at; uint8_t value; Drop reason; };
   for (const auto [at, value, reason] : std::vector<Row>{
@@ -41,33 +41,33 @@ const std::vector<Case> cases = {
            {syn.size() - 1, 0x77, Drop::bad_checksum}}) {
     Bytes bad = syn;
     bad[at] = value;
-    EXPECT_EQ(phone.send(bad), dropped(reason)) << at;
+    EXPECT_EQ(client.send(bad), dropped(reason)) << at;
   }
   for (Bytes prefix = syn; prefix.size() > 1;) {
     prefix.pop_back();
-    EXPECT_EQ(phone.send(prefix), dropped(Drop::truncated)) << prefix.size();
+    EXPECT_EQ(client.send(prefix), dropped(Drop::truncated)) << prefix.size();
   }
-  EXPECT_THAT(phone.hear(), IsEmpty());
+  EXPECT_THAT(client.hear(), IsEmpty());
 }},
-{"ABrokenOptionEndsTheListButNotTheHandshake", [](Phone& phone, Bench& bench) {
+{"ABrokenOptionEndsTheListButNotTheHandshake", [](Client& client, Bench& bench) {
   for (const uint8_t length : {0, 1, 200}) {
-    ++phone.flow.phone_port;
-    Segment syn = phone.syn();
+    ++client.flow.client_port;
+    Segment syn = client.syn();
     syn.options = {tcp_option::sack_permitted, 2, 99, length, tcp_option::window_scale, 3, 7};
-    phone.dial(syn);
-    EXPECT_EQ(std::tuple(offer_in(phone.last_heard).sack, offer_in(phone.last_heard).scale), std::tuple(true, Offer::no_scale));
-    EXPECT_EQ(phone.say(""), opened);
-    expect_conversation(phone, bench);
+    client.dial(syn);
+    EXPECT_EQ(std::tuple(offer_in(client.last_heard).sack, offer_in(client.last_heard).scale), std::tuple(true, Offer::no_scale));
+    EXPECT_EQ(client.say(""), opened);
+    expect_conversation(client, bench);
   }
 }},
-{"ATimestampAtAnOddOffsetKeepsItsChecksum", [](Phone& phone, Bench& bench) {
-  phone.connect();
-  Segment odd = phone.next("odd");
+{"ATimestampAtAnOddOffsetKeepsItsChecksum", [](Client& client, Bench& bench) {
+  client.connect();
+  Segment odd = client.next("odd");
   odd.timestamp.reset();
   odd.options = {tcp_option::nop, tcp_option::timestamp, 10, 0, 0, 0, 1, 0, 0, 0, 0};
-  store32(&odd.options[7], phone.echo);
-  EXPECT_EQ(phone.send(odd), delivered);
-  EXPECT_EQ(bench.received(phone.flow), "odd");
+  store32(&odd.options[7], client.echo);
+  EXPECT_EQ(client.send(odd), delivered);
+  EXPECT_EQ(bench.received(client.flow), "odd");
 }},
 };
 // clang-format on

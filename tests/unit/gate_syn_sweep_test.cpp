@@ -17,9 +17,9 @@ struct GateSynSweep : ::testing::Test {
 };
 
 TEST_F(GateSynSweep, CountsAHandshakeFromItsNoticeUntilItExpires) {
-  Phone(bench, 1).dial();
+  Client(bench, 1).dial();
   EXPECT_EQ(count(), 1) << "an earlier process had this one's notice";
-  Phone(bench, 2).dial();
+  Client(bench, 2).dial();
   pass_on_notices();
   EXPECT_EQ(count(), 2);
   EXPECT_EQ(count(), 2);
@@ -29,7 +29,7 @@ TEST_F(GateSynSweep, CountsAHandshakeFromItsNoticeUntilItExpires) {
 
 TEST_F(GateSynSweep, FindsAHandshakeWithNoNoticeInHalfAMinute) {
   EXPECT_EQ(count(), 0);
-  Phone(bench, 1).dial();
+  Client(bench, 1).dial();
   EXPECT_EQ(count(), 0);
   bench.pass(30s);
   EXPECT_EQ(count(), 1);
@@ -38,7 +38,7 @@ TEST_F(GateSynSweep, FindsAHandshakeWithNoNoticeInHalfAMinute) {
 TEST_F(GateSynSweep, CountsAllOfAFloodThoughMostOfItHasNoNotice) {
   EXPECT_EQ(count(), 0);
   bench.tables().syn_notices.set(200);
-  for (uint32_t number = 1; number <= 1000; ++number) Phone(bench, number).dial();
+  for (uint32_t number = 1; number <= 1000; ++number) Client(bench, number).dial();
   pass_on_notices();
   EXPECT_EQ(count(), 1000);
 }

@@ -25,28 +25,28 @@ uint64_t buffers_taken() {
 
 struct GateUpload : ::testing::Test {
   // Returns the bytes.
-  static std::string upload(Phone& phone, int segments, uint8_t flags = tcp::ack) {
+  static std::string upload(Client& client, int segments, uint8_t flags = tcp::ack) {
     std::string sent;
     for (int i = 0; i < segments; ++i) {
       const std::string text(1000, static_cast<char>('a' + i % 26));
-      EXPECT_EQ(phone.say(text, flags), delivered);
+      EXPECT_EQ(client.say(text, flags), delivered);
       sent += text;
     }
     return sent;
   }
 
-  // Plays `story` with each kind of phone, once its upload is long enough to be merged.
+  // Plays `story` with each kind of client, once its upload is long enough to be merged.
   void for_each_uploader(auto story) {
-    for_each_phone(bench, [&](Phone& phone, Bench& /*bench*/) {
-      phone.connect();
+    for_each_client(bench, [&](Client& client, Bench& /*bench*/) {
+      client.connect();
       std::string sent;
       for (int part = 0; part < 15; ++part) {
-        sent += upload(phone, 10);
-        ASSERT_EQ(bench.received(phone.flow), sent);
+        sent += upload(client, 10);
+        ASSERT_EQ(bench.received(client.flow), sent);
       }
       mend();
-      std::ignore = phone.hear();
-      story(phone, sent);
+      std::ignore = client.hear();
+      story(client, sent);
     });
   }
 
@@ -57,9 +57,9 @@ struct GateUpload : ::testing::Test {
     lab::run_tool(
         {"tc", "qdisc", verb, "dev", Merger::entrance, "root", "tbf", "rate", rate, "burst", burst, "limit", "1m"});
   }
-  static std::string hold(Phone& phone) {
+  static std::string hold(Client& client) {
     shape("replace", "8bit", "1200");
-    return upload(phone, 1);  // It takes the last token.
+    return upload(client, 1);  // It takes the last token.
   }
   static void let_go() { shape("change", "10gbit", "1m"); }
 
@@ -75,52 +75,52 @@ struct GateUpload : ::testing::Test {
 };
 
 TEST_F(GateUpload, ABurstReachesTcpAsOneBufferAndItsShortEndDoesNotOvertakeIt) {
-  for_each_uploader([&](Phone& phone, std::string& sent) {
-    sent += hold(phone);
+  for_each_uploader([&](Client& client, std::string& sent) {
+    sent += hold(client);
     const uint64_t before = buffers_taken();
-    sent += upload(phone, 20);
-    EXPECT_EQ(phone.say("end", tcp::ack | tcp::psh), delivered);
+    sent += upload(client, 20);
+    EXPECT_EQ(client.say("end", tcp::ack | tcp::psh), delivered);
     EXPECT_EQ(buffers_taken(), before);
     let_go();
-    EXPECT_EQ(phone.say("", tcp::ack | tcp::fin), delivered);
+    EXPECT_EQ(client.say("", tcp::ack | tcp::fin), delivered);
     EXPECT_EQ(buffers_taken(), before + 2);
-    EXPECT_TRUE(bench.received(phone.flow) == sent + "end");
+    EXPECT_TRUE(bench.received(client.flow) == sent + "end");
   });
 }
 
 TEST_F(GateUpload, AMessageDoesNotWaitInTheMerger) {
-  for_each_uploader([&](Phone& phone, std::string& sent) {
-    sent += hold(phone);
-    sent += upload(phone, 3, tcp::ack | tcp::psh);
-    EXPECT_TRUE(bench.received(phone.flow) == sent);
+  for_each_uploader([&](Client& client, std::string& sent) {
+    sent += hold(client);
+    sent += upload(client, 3, tcp::ack | tcp::psh);
+    EXPECT_TRUE(bench.received(client.flow) == sent);
     let_go();
   });
 }
 
 TEST_F(GateUpload, ADamagedSegmentIsNotMergedWithSoundOnes) {
-  for_each_uploader([&](Phone& phone, std::string& sent) {
-    sent += hold(phone);
-    sent += upload(phone, 5);
-    Bytes damaged = build_segment(phone.next(std::string(1000, 'x')));
+  for_each_uploader([&](Client& client, std::string& sent) {
+    sent += hold(client);
+    sent += upload(client, 5);
+    Bytes damaged = build_segment(client.next(std::string(1000, 'x')));
     damaged.back() ^= 1;
-    phone.send(damaged);
+    client.send(damaged);
     let_go();
-    sent += upload(phone, 1);
-    EXPECT_TRUE(bench.received(phone.flow) == sent);
+    sent += upload(client, 1);
+    EXPECT_TRUE(bench.received(client.flow) == sent);
   });
 }
 
 TEST_F(GateUpload, SegmentsWhoseSocketWentMeanwhileDrawNoReset) {
-  for_each_uploader([&](Phone& phone, std::string& /*sent*/) {
-    hold(phone);
-    upload(phone, 5);
-    bench.vanish(phone.flow);
-    std::ignore = phone.hear();
+  for_each_uploader([&](Client& client, std::string& /*sent*/) {
+    hold(client);
+    upload(client, 5);
+    bench.vanish(client.flow);
+    std::ignore = client.hear();
     const uint64_t before = bench.programs.counts().drops[Drop::out_of_order];
     let_go();
     send_stray_frame();
     EXPECT_GT(bench.programs.counts().drops[Drop::out_of_order], before);
-    EXPECT_THAT(phone.hear(), IsEmpty());
+    EXPECT_THAT(client.hear(), IsEmpty());
   });
 }
 
@@ -128,23 +128,23 @@ TEST_F(GateUpload, AFirewallSeesMergedSegmentsComeByTheFleetsDevice) {
   lab::run_tool({"nft", "-f", "-"},
                 "add table inet t; add chain inet t in { type filter hook input priority 0; policy drop; }\n"
                 "add rule inet t in iifname { eth0, lo } accept\n");
-  for_each_uploader([&](Phone& phone, std::string& sent) {
-    sent += upload(phone, 10);
-    EXPECT_TRUE(bench.received(phone.flow) == sent);
+  for_each_uploader([&](Client& client, std::string& sent) {
+    sent += upload(client, 10);
+    EXPECT_TRUE(bench.received(client.flow) == sent);
   });
 }
 
 TEST_F(GateUpload, ADamagedMergerIsMendedOrElsePassedBy) {
-  for_each_uploader([&](Phone& phone, std::string& sent) {
+  for_each_uploader([&](Client& client, std::string& sent) {
     for (const std::string damage :
          {"ip link del hover-merge", "ip link set hover-merged down", "tc qdisc del dev hover-merged clsact"}) {
       merger->mend(bench.clock_ms() - 1000);  // As if the process had died a second ago.
       lab::run_tool({"sh", "-c", damage});
-      sent += upload(phone, 5);
-      EXPECT_TRUE(bench.received(phone.flow) == sent) << damage;
+      sent += upload(client, 5);
+      EXPECT_TRUE(bench.received(client.flow) == sent) << damage;
       mend();
-      sent += upload(phone, 5);
-      EXPECT_TRUE(bench.received(phone.flow) == sent) << damage;
+      sent += upload(client, 5);
+      EXPECT_TRUE(bench.received(client.flow) == sent) << damage;
     }
   });
 }
@@ -152,7 +152,7 @@ TEST_F(GateUpload, ADamagedMergerIsMendedOrElsePassedBy) {
 TEST_F(GateUpload, TheMergerComesWithTheFirstUploadAndGoesWithItsOwner) {
   mend();
   EXPECT_EQ(if_nametoindex(Merger::entrance), 0);
-  for_each_uploader([&](Phone& /*phone*/, std::string& /*sent*/) { EXPECT_NE(if_nametoindex(Merger::entrance), 0); });
+  for_each_uploader([&](Client& /*client*/, std::string& /*sent*/) { EXPECT_NE(if_nametoindex(Merger::entrance), 0); });
   merger.reset();
   EXPECT_EQ(if_nametoindex(Merger::entrance), 0);
 

@@ -7,19 +7,19 @@
 namespace hover::testing {
 namespace {
 
-struct Heirs : ::testing::Test, WillRig {
-  Heirs() : WillRig("aabbcc") {}
+struct Heirs : ::testing::Test, ListRig {
+  Heirs() : ListRig("aabbcc") {}
 
-  static uint32_t number_of(uint32_t phone) { return static_cast<uint32_t>(remix(phone + 1)); }
-  void fill(uint32_t phones) {
-    for (uint32_t phone = 0; phone < phones; ++phone) open(first, phone, number_of(phone));
+  static uint32_t number_of(uint32_t client) { return static_cast<uint32_t>(remix(client + 1)); }
+  void fill(uint32_t clients) {
+    for (uint32_t client = 0; client < clients; ++client) open(first, client, number_of(client));
     pass(1s);
   }
   void crash_and_remove() {
     first.process.reset();
     removed.insert(first.address);
   }
-  // The phones that are sent their very number.
+  // The clients that are sent their very number.
   size_t told_within(Duration time) {
     pass(time);
     return std::ranges::count_if(take_resets(), [](const auto& one) { return one.second == number_of(one.first); });
@@ -27,7 +27,7 @@ struct Heirs : ::testing::Test, WillRig {
   bool is_answered(const Orphan& orphan) {
     nodes[2].process->heir.take(orphan);
     pass(1s);
-    return take_resets().contains({orphan.flow.phone.tail, orphan.ack});
+    return take_resets().contains({orphan.flow.client.tail, orphan.ack});
   }
 
   Node& first = nodes[0];
@@ -53,7 +53,7 @@ TEST_F(Heirs, OneIsEnoughThoughTheZoneIsLostAndSoAreDatagrams) {
   EXPECT_EQ(told_within(15s), 1000);
 }
 
-TEST_F(Heirs, EachPhoneIsToldFourTimesInTwentySecondsEach) {
+TEST_F(Heirs, EachClientIsToldFourTimesInTwentySecondsEach) {
   fill(4000);
   crash_and_remove();
   EXPECT_EQ(told_within(23s), 4000);
@@ -110,22 +110,22 @@ TEST_F(Heirs, NorDoesOneThatCopiesTheMachinesIdsToo) {
 TEST(Succession, AWillThatIsReadLateDatesFromWhenItWasSent) {
   const Instant began{1h};
   Succession succession;
-  succession.hear(Will{.clock_ms = UINT32_MAX - 500}, began);
-  succession.hear(Will{.clock_ms = 500}, began + 20s);
+  succession.hear(ConnectionList{.clock_ms = UINT32_MAX - 500}, began);
+  succession.hear(ConnectionList{.clock_ms = 500}, began + 20s);
   succession.hear(Successor{.age_ms = 15'000}, began + 20s);
   EXPECT_FALSE(succession.is_disputed());
-  succession.hear(Will{.clock_ms = 6'000}, began + 20s);
+  succession.hear(ConnectionList{.clock_ms = 6'000}, began + 20s);
   EXPECT_TRUE(succession.is_disputed());
 }
 
-TEST_F(Heirs, APhoneThatHasRedialledFromItsPortIsNotTold) {
+TEST_F(Heirs, AClientThatHasRedialledFromItsPortIsNotTold) {
   fill(100);
   redialled = {7};
   crash_and_remove();
   EXPECT_EQ(told_within(2min), 99);
 }
 
-TEST_F(Heirs, APhoneThatALiveGateMayHaveWaitsForItsAnswer) {
+TEST_F(Heirs, AClientThatALiveGateMayHaveWaitsForItsAnswer) {
   fill(100);
   in_doubt = {7};
   has_balancer = false;
@@ -162,7 +162,7 @@ TEST_F(Heirs, ACrashJustAfterARestartOfTheGateLosesNoLine) {
   fill(30'000);
   start(first);
   pass(200ms);
-  ASSERT_EQ(first.process->testator.heirs(), 0);
+  ASSERT_EQ(first.process->list_sender.heirs(), 0);
   crash_and_remove();
   EXPECT_EQ(told_within(30s), 30'000);
 }

@@ -92,8 +92,8 @@ KernelBench::KernelBench()
   DeviceRouting routing(device);
   routing.bring_up(1500, 1000);
   routing.add_address(Address::of(self));
-  for (const Address& peer : {Address::of(balancer), Address::of(router), Call(0).flow.phone, Call(1).flow.phone,
-                              probe_flow(true, 0).phone, probe_flow(false, 0).phone}) {
+  for (const Address& peer : {Address::of(balancer), Address::of(router), Call(0).flow.client, Call(1).flow.client,
+                              probe_flow(true, 0).client, probe_flow(false, 0).client}) {
     routing.capture_to(peer);
   }
   begin();
@@ -101,7 +101,7 @@ KernelBench::KernelBench()
   for (const uint64_t hash : list_keys(living)) erase_key(living, hash);
   programs.local().has_no_syn_limit.set(false);
   std::memset(static_cast<void*>(&programs.local().segment_limits), 0, sizeof(SegmentLimits));
-  if (const std::string fault = wiring_.mend(wiring_.plan()).fault; !fault.empty()) throw Error("{}", fault);
+  if (const std::string fault = host_setup_.mend(host_setup_.plan()).fault; !fault.empty()) throw Error("{}", fault);
 }
 
 uint64_t KernelBench::clock_ms() { return std::chrono::steady_clock::now().time_since_epoch() / 1ms; }

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "daemon/gate/host/wiring.hpp"
+#include "daemon/gate/host/host_setup.hpp"
 #include "unit/gate_bench.hpp"
 
 namespace hover::testing {
@@ -47,7 +47,7 @@ class KernelBench final : public Bench {
   size_t accept_all();
   [[nodiscard]] int listener_fd() const { return listener_.get(); }
   [[nodiscard]] int server_fd(const Flow& flow) const { return accepted_.at(flow).fd.get(); }
-  [[nodiscard]] Wiring& wiring() { return wiring_; }
+  [[nodiscard]] HostSetup& host_setup() { return host_setup_; }
 
   GatePrograms& programs;
 
@@ -75,7 +75,7 @@ class KernelBench final : public Bench {
   Isolation isolation_;
   Fd tap_;
   NodeOptions options_;
-  Wiring wiring_{options_, programs};
+  HostSetup host_setup_{options_, programs};
   Fd listener_;
   std::vector<Fd> packet_sockets_;
   Fd queued_;  // The caller that fills a full listener's queue.

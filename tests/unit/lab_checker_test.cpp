@@ -66,10 +66,10 @@ class Checker : public testing::Test {
     fact(to_s, FactKind::started, node);
   }
 
-  // A connection whose handshake takes 1 ms. Its phone never hears its backend's name.
+  // A connection whose handshake takes 1 ms. Its client never hears its backend's name.
   FlowId call(double from_s, double to_s, int index, Ending ending = Ending::passed_final_check, int through = 0) {
     const ServicePlan& services = scenario.fleet.services;
-    FlowId flow = flow_id(false, first_phone_block + static_cast<uint32_t>(calls.size()), 2000);
+    FlowId flow = flow_id(false, first_client_block + static_cast<uint32_t>(calls.size()), 2000);
     while (services.of_flow(flow) != services.of_backend(index)) ++flow;
     const Micros at = micros(from_s);
     const uint32_t address = address_of(backend(index));
@@ -85,7 +85,7 @@ class Checker : public testing::Test {
     server_events.push_back({micros(at_s), flow, address_of(backend(index)), ServerEvent::Kind::reset});
   }
 
-  void stall(FlowId flow, double from_s) { stalls.push_back({micros(from_s), flow, micros(from_s) + phone_patience}); }
+  void stall(FlowId flow, double from_s) { stalls.push_back({micros(from_s), flow, micros(from_s) + client_patience}); }
 
   void land(double at_s, const std::vector<int>& counts, int through = 0) {
     for (int index = 0; index < std::ssize(counts); ++index) {
@@ -276,7 +276,7 @@ TEST_F(Checker, OfARepeatedSynTheOneThatTheBackendTookIsJudged) {
   expect_failure("new_on_draining");
 }
 
-TEST_F(Checker, OfTwoSynAcksInOneBatchThePhoneTookTheFirst) {
+TEST_F(Checker, OfTwoSynAcksInOneBatchTheClientTookTheFirst) {
   for (int count = 0; count < 100; ++count) {
     call(1, 50, 0, Ending::reset);
     syn_acks.push_back(syn_acks.back());
@@ -308,9 +308,9 @@ TEST_F(Checker, EachResetIsTracedToItsSenderAndItsCause) {
   reset_by(0);
   server_resets(40, reset_by(0), 0);
   server_events.push_back({micros(40.0), reset_by(0), address_of(backend(0)), ServerEvent::Kind::hung_up});
-  const FlowId by_phone = reset_by(0);
-  resets.push_back({micros(39.0), by_phone, 0, 0});
-  server_resets(40, by_phone, 0);
+  const FlowId by_client = reset_by(0);
+  resets.push_back({micros(39.0), by_client, 0, 0});
+  server_resets(40, by_client, 0);
   reset_by(0);
   server_events.pop_back();
   const std::map<std::string, int64_t> causes = {
@@ -558,7 +558,7 @@ TEST_F(Checker, AnotherBalanceMayFavourTheEmptyButNotTheFull) {
   expect_failure("worst_share_error");
 }
 
-TEST_F(Checker, APhoneIsOfflineFromItsBackendsDeathUntilItIsBackOrTheRunEnds) {
+TEST_F(Checker, AClientIsOfflineFromItsBackendsDeathUntilItIsBackOrTheRunEnds) {
   fact(10, FactKind::killed, backend(0));
   evidence.comebacks = ByFlow<Comeback>({{micros(14.0), call(1, 13, 0, Ending::reset)}});
   call(1, 100, 1);

@@ -1,4 +1,4 @@
-// A light phone is no easier to please than the kernel's TCP.
+// A light client is no easier to please than the kernel's TCP.
 
 #include <gtest/gtest.h>
 
@@ -8,9 +8,9 @@ namespace hover::lab {
 namespace {
 
 // Open after a round trip of 100 ms. It sends from 101, and expects 501.
-class LightPhone : public testing::Test {
+class LightClient : public testing::Test {
  protected:
-  LightPhone() {
+  LightClient() {
     EXPECT_TRUE(hear(500, tcp::syn | tcp::ack).connected);
     out.clear();
   }
@@ -23,14 +23,14 @@ class LightPhone : public testing::Test {
                         .timestamp_at = 1,
                         .window = 60'000,
                         .flags = flags};
-    return phone.receive(packet, bytes, 100 * one_millisecond, out);
+    return client.receive(packet, bytes, 100 * one_millisecond, out);
   }
 
   LightTcp::Output out;
-  LightTcp phone{{}, 100, 0, out};
+  LightTcp client{{}, 100, 0, out};
 };
 
-TEST_F(LightPhone, TakesOnlyAResetWithTheExactNumber) {
+TEST_F(LightClient, TakesOnlyAResetWithTheExactNumber) {
   EXPECT_FALSE(hear(500, tcp::rst).ending);
   EXPECT_TRUE(out.empty());
   EXPECT_FALSE(hear(502, tcp::rst).ending);
@@ -38,19 +38,19 @@ TEST_F(LightPhone, TakesOnlyAResetWithTheExactNumber) {
   EXPECT_EQ(hear(501, tcp::rst).ending, Ending::reset);
 }
 
-TEST_F(LightPhone, DoublesItsTimeoutAndGivesUpAfterAQuarterOfAnHour) {
-  phone.send("hello", 0, out);
+TEST_F(LightClient, DoublesItsTimeoutAndGivesUpAfterAQuarterOfAnHour) {
+  client.send("hello", 0, out);
   for (const Micros due_ms : {300, 900, 2100, 4500}) {
-    EXPECT_EQ(phone.due(), due_ms * one_millisecond);
-    EXPECT_FALSE(phone.tick(phone.due(), out).ending);
+    EXPECT_EQ(client.due(), due_ms * one_millisecond);
+    EXPECT_FALSE(client.tick(client.due(), out).ending);
   }
-  for (int retry = 4; retry < 15; ++retry) EXPECT_FALSE(phone.tick(phone.due(), out).ending);
+  for (int retry = 4; retry < 15; ++retry) EXPECT_FALSE(client.tick(client.due(), out).ending);
   EXPECT_EQ(out.size(), 16U);
-  EXPECT_GT(phone.due(), 900 * one_second);
-  EXPECT_EQ(phone.tick(phone.due(), out).ending, Ending::gave_up);
+  EXPECT_GT(client.due(), 900 * one_second);
+  EXPECT_EQ(client.tick(client.due(), out).ending, Ending::gave_up);
 }
 
-TEST_F(LightPhone, HearsEachByteOnceInOrderAndRefusesAnOldTimestamp) {
+TEST_F(LightClient, HearsEachByteOnceInOrderAndRefusesAnOldTimestamp) {
   EXPECT_EQ(hear(503, tcp::ack, "cd").bytes, "");
   EXPECT_EQ(hear(501, tcp::ack, "ab", 69).bytes, "");
   EXPECT_EQ(hear(501, tcp::ack, "ab").bytes, "ab");

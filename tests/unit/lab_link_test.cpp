@@ -27,7 +27,7 @@ TEST(LinkLane, KeepsFourSecondsInOrderAndCountsWhatIsOlder) {
   }
 }
 
-TEST(LinkExit, TakesOnlyPhonesPacketsThatAreReadyToSend) {
+TEST(LinkExit, TakesOnlyClientsPacketsThatAreReadyToSend) {
   BpfObject program(embedded::link_exit_bpf());
   program.set_value_size("scratch", link_exit_room);
   program.load();

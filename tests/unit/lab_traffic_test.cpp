@@ -11,11 +11,11 @@ namespace {
 
 uint32_t address_of_backend(int index) { return address_of({NodeKind::backend, index}); }
 
-// A phone that has sent three messages, and the answer that a backend would give to each.
+// A client that has sent three messages, and the answer that a backend would give to each.
 class Chat : public testing::Test {
  protected:
   Chat() {
-    for (Micros due = 0; due < 3; ++due) phone.say(due, messages.emplace_back());
+    for (Micros due = 0; due < 3; ++due) client.say(due, messages.emplace_back());
   }
 
   std::string answer(size_t number, int backend = 7) {
@@ -25,10 +25,10 @@ class Chat : public testing::Test {
   }
 
   std::optional<Ending> hear(std::string_view bytes) {
-    return phone.hear(bytes, [&](Micros due) { answered.push_back(due); });
+    return client.hear(bytes, [&](Micros due) { answered.push_back(due); });
   }
 
-  Conversation phone{1, {40, 400}};
+  Conversation client{1, {40, 400}};
   std::vector<std::string> messages;
   std::vector<Micros> answered;
 };
@@ -41,7 +41,7 @@ TEST_F(Chat, AnswersMayArriveInAnyPieces) {
   }
   for (size_t at = 0; at < answers.size(); at += 37) ASSERT_EQ(hear(answers.substr(at, 37)), std::nullopt);
   EXPECT_EQ(answered, (std::vector<Micros>{0, 1, 2}));
-  EXPECT_EQ(phone.backend(), address_of_backend(7));
+  EXPECT_EQ(client.backend(), address_of_backend(7));
 }
 
 TEST_F(Chat, AnotherServerIsNoticed) { EXPECT_EQ(hear(answer(0) + answer(1, 8)), Ending::other_server); }
@@ -56,7 +56,7 @@ TEST_F(Chat, BytesThatNobodyAskedForAreNoticed) {
   EXPECT_EQ(hear(answer(0) + answer(1) + answer(2) + "x"), Ending::wrong_bytes);
 }
 
-TEST(Outlook, OnlyAPhoneWhoseBackendMayHaveLostItGivesUp) {
+TEST(Outlook, OnlyAClientWhoseBackendMayHaveLostItGivesUp) {
   const Outlook outlook({.fleet = {.drain_deadline_s = 30},
                          .events = {{.at_s = 10, .action = Action::kill, .targets = {{NodeKind::backend, 1}}},
                                     {.at_s = 10, .action = Action::kill, .targets = {{NodeKind::gate, 2}}},
@@ -88,7 +88,7 @@ std::pair<double, double> length_and_worst_wait_of_check(double capacity) {
   constexpr double tick_s = 0.1;
   constexpr double answers_per_round = 70'000;
   CheckPace pace(13);
-  std::deque<double> waits(5);  // On their way back to the phones.
+  std::deque<double> waits(5);  // On their way back to the clients.
   double queue = 0;
   double worst_wait_s = 0;
   double length_s = 0;

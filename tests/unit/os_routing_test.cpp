@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "os/process.hpp"
 #include "os/net/routing.hpp"
+#include "os/process.hpp"
 #include "os/wait.hpp"
 
 namespace hover {

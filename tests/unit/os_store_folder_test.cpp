@@ -17,10 +17,10 @@ class StoreFolderTest : public testing::Test {
   }
 
   void write(uint64_t sequence, bool sure = true) {
-    const Charter charter{{1, 1}};
-    const Copy copy{{charter.term, sequence}};
-    DiskWrite write{.replaces = true, .promise = {charter, copy.held(), sure}};
-    append_entry(write.bytes, {charter, copy}, {});
+    const TermRecord term_record{{1, 1}};
+    const Copy copy{{term_record.term, sequence}};
+    DiskWrite write{.replaces = true, .promise = {term_record, copy.held(), sure}};
+    append_entry(write.bytes, {term_record, copy}, {});
     folder_.write(write);
   }
 

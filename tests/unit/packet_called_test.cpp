@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "fleet/messages/query.hpp"
 #include "fleet/base/tagged.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/messages/query.hpp"
 
 namespace hover {
 namespace {
@@ -13,9 +13,9 @@ uint32_t name_of(const std::string& address) { return called_name(parse_address(
 
 TEST(Called, FlowsThatDifferOnlyInTheAddressCalledHashApart) {
   std::set<uint64_t> hashes;
-  for (const char* phone : {"198.51.100.7", "2001:db8:1::7"}) {
+  for (const char* client : {"198.51.100.7", "2001:db8:1::7"}) {
     for (const uint32_t called : {0U, name_of("203.0.113.1"), name_of("203.0.113.2")})
-      hashes.insert(hash_flow({3, 4}, {parse_address(phone).value(), 40'000, 443, called}).bits);
+      hashes.insert(hash_flow({3, 4}, {parse_address(client).value(), 40'000, 443, called}).bits);
   }
   EXPECT_EQ(hashes.size(), 6U);
 }

@@ -18,15 +18,15 @@ TEST(Cookie, IsLaidOutAsReleased) {
     uint64_t hash;
     uint32_t backend, seal;
     uint8_t offer;
-    uint32_t phone_isn, cookie;
+    uint32_t client_isn, cookie;
   };
-  for (const auto [hash, backend, seal, offer, phone_isn, cookie] : std::vector<Row>{
+  for (const auto [hash, backend, seal, offer, client_isn, cookie] : std::vector<Row>{
            {0x5108e469bf4b2b51, 0, 0, 0x00, 0, 0x908000bf},
            {0x5108e469bf4b2b51, 5000, 777, 0xb9, 123456789, 0xb2970906},
            {0x63cfdfb1633fbeb9, 16383, 1023, 0xff, 4294967295, 0x8c9fff9c},
        }) {
-    EXPECT_EQ((Cookie{backend_id(backend), seal, offer}.write({hash}, phone_isn)), cookie);
-    const Cookie read = Cookie::read(cookie, {hash}, phone_isn);
+    EXPECT_EQ((Cookie{backend_id(backend), seal, offer}.write({hash}, client_isn)), cookie);
+    const Cookie read = Cookie::read(cookie, {hash}, client_isn);
     EXPECT_EQ(std::tuple(index_of(read.backend), read.seal, read.offer), std::tuple(backend, seal, offer));
   }
 }
@@ -63,7 +63,7 @@ TEST_F(Cookies, TheSealIsMadeAsReleased) {
   EXPECT_EQ(cookie_for(bench.view(), hash, {.isn = 123'456'789, .offer = 0xb9}, 1'000'000'000), 3'967'333'894);
 }
 
-// A socket of the one would take the other's segments for its own, from a phone that starts from the same number.
+// A socket of the one would take the other's segments for its own, from a client that starts from the same number.
 TEST_F(Cookies, NeighbouringBackendsAnswerOneSynFarApart) {
   uint32_t near = 0;
   for (uint64_t trial = 0; trial < 100'000; ++trial) {
@@ -101,7 +101,7 @@ RC_GTEST_FIXTURE_PROP(Cookies, OneIsGoodFor35MinutesWheneverItIsMade, (uint64_t 
   for (const uint32_t age_ms : {0U, below(cookie_lifetime_ms), cookie_lifetime_ms}) {
     const Finish finish =
         find_finish(bench.view(), hash, {Proof::seq_and_ack, isn + 1, cookie + 1}, false, made_ms + age_ms);
-    RC_ASSERT(finish.valid && finish.offer == (offer & ~Offer::ecn_bit) && finish.phone_isn == isn);
+    RC_ASSERT(finish.valid && finish.offer == (offer & ~Offer::ecn_bit) && finish.client_isn == isn);
   }
 }
 
@@ -151,7 +151,7 @@ RC_GTEST_FIXTURE_PROP(Cookies, EverySegmentOfAFirstFlightIsKnownToBeUnderWayWith
     RC_ASSERT(may_be_under_way(bench.view(), hash, {Proof::seq_and_ack, isn + later, cookie + 1}, 0, bench.clock_ms()));
 }
 
-// Its phone is then not told that its connection has gone. Each of four first numbers may have one of two seals.
+// Its client is then not told that its connection has gone. Each of four first numbers may have one of two seals.
 TEST_F(Cookies, OneStrangerIn260PassesForAHandshakeThatTheCacheHasLost) {
   double passed = 0;
   for (uint64_t trial = 0; trial < 260'000; ++trial) {
@@ -225,17 +225,17 @@ TEST(Offer, CommonSegmentSizesLoseLittle) {
 }
 
 RC_GTEST_PROP(BarePacket, IsWholeAndSaysWhatItWasGiven,
-              (const std::array<uint32_t, 4>& words, uint8_t offer, bool ipv4, bool to_phone)) {
+              (const std::array<uint32_t, 4>& words, uint8_t offer, bool ipv4, bool to_client)) {
   const Flow flow = Call(2 * below(30'000) + (ipv4 ? 0 : 1)).flow;
   const auto [seq, ack, timestamp, echo] = words;
   const Offer options = Offer::unpack(offer, ipv4);
   const BarePacket bare(
       test_service.address_for(flow), flow,
-      {seq, ack, timestamp, echo, options, 7, tcp::syn | tcp::ack, static_cast<uint8_t>(below(256)), to_phone});
+      {seq, ack, timestamp, echo, options, 7, tcp::syn | tcp::ack, static_cast<uint8_t>(below(256)), to_client});
   const ByteView bytes(bare.data(), bare.size());
   const Packet packet = parsed(bytes);
   RC_ASSERT(checksum_error(bytes) == 0 && (!ipv4 || checksum(add_words(0, bytes.data(), 20)) == 0));
-  RC_ASSERT((to_phone ? packet.outbound_flow() : packet.inbound_flow()) == flow);
+  RC_ASSERT((to_client ? packet.outbound_flow() : packet.inbound_flow()) == flow);
   RC_ASSERT(packet.seq == seq && packet.ack == ack && packet.length == bytes.size() && packet.payload_size() == 0U);
   RC_ASSERT(!options.timestamps || (packet.timestamp == timestamp && packet.timestamp_echo == echo));
   const Offer read = offer_in(bytes);
@@ -287,7 +287,7 @@ TEST(SynRow, AFlowPushesOutOnlyItsOwnAndLeavesOnlyItselfInDoubt) {
   for (const uint64_t flow : {1, 2}) EXPECT_TRUE(row.may_have_lost(flow_of(flow), 200));
 }
 
-// The one that finished first used to take the other's entry with it, and that phone was then refused.
+// The one that finished first used to take the other's entry with it, and that client was then refused.
 TEST(SynRow, HandshakesWhoseFlowsOrNumbersDifferByOneBitHaveEntriesOfTheirOwn) {
   const Handshake first = Handshake::named({remix(1)}, 6510).in(Handshake::State::answered, 1);
   for (int bit = 0; bit < 32 + 31; ++bit) {
@@ -328,18 +328,18 @@ TEST(SynRow, CoresThatShareARowWithRoomLoseNothingAndReportNoLoss) {
   EXPECT_EQ(row.sweep(1), 0);
 }
 
-TEST(GraveRow, AConnectionHasOneGraveAndTheOldestGoesFirst) {
+TEST(ClosedRecordRow, AConnectionHasOneClosedRecordAndTheOldestGoesFirst) {
   const FlowHash hash{remix(1)};
   constexpr uint32_t start_ms = -10'000;  // The times wrap.
-  GraveRow row;
+  ClosedRecordRow row;
   const auto bury = [&](uint32_t cookie, uint32_t seconds) {
-    row.add({.flow_tag = Grave::tag_for(hash), .cookie = cookie, .made_at_ms = start_ms + 1000 * seconds});
+    row.add({.flow_tag = ClosedRecord::tag_for(hash), .cookie = cookie, .made_at_ms = start_ms + 1000 * seconds});
   };
-  for (uint32_t cookie = 0; cookie < GraveRow::ways; ++cookie) bury(cookie, 4 * cookie);
+  for (uint32_t cookie = 0; cookie < ClosedRecordRow::ways; ++cookie) bury(cookie, 4 * cookie);
   for (int again = 0; again < 10; ++again) bury(0, 20);
   bury(4, 21);
   for (uint32_t cookie = 0; cookie <= 4; ++cookie) {
-    const auto is_its = [&](const Grave& grave) { return grave.cookie == cookie; };
+    const auto is_its = [&](const ClosedRecord& closed_record) { return closed_record.cookie == cookie; };
     EXPECT_EQ(row.find(hash, is_its) != nullptr, cookie != 1) << cookie;
     EXPECT_EQ(row.find({remix(2)}, is_its), nullptr);
   }

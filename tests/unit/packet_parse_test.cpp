@@ -9,8 +9,8 @@
 namespace hover::testing {
 namespace {
 
-Bytes ipv4_segment() { return build_segment(Call(0).from_phone()); }
-Bytes ipv6_segment() { return build_segment(Call(1).from_phone()); }
+Bytes ipv4_segment() { return build_segment(Call(0).from_client()); }
+Bytes ipv6_segment() { return build_segment(Call(1).from_client()); }
 
 Bytes with_byte(Bytes bytes, size_t at, uint8_t value) {
   bytes.at(at) = value;
@@ -69,7 +69,7 @@ TEST(Parse, EveryPrefixOfAPacketIsTruncated) {
 }
 
 TEST(Parse, FindsTheTimestampAfterOtherOptionsAndNotAfterABrokenOne) {
-  Segment segment = Call(0, false).from_phone();
+  Segment segment = Call(0, false).from_client();
   segment.options = {tcp_option::window_scale, 3, 7, tcp_option::timestamp, 10, 0, 0, 0, 1, 0, 0, 0, 2};
   EXPECT_EQ(parsed(build_segment(segment)).timestamp_echo, 2);
   segment.options[1] = 0;
@@ -90,7 +90,7 @@ TEST(Parse, FindsTheTimestampWhereAPlainWalkDoes) {
   const std::vector<Bytes> parts = {{1},     {1},    {1}, {4, 2}, {3, 3, 8}, {2, 4, 8, 10},
                                     {8, 10}, {8, 2}, {0}, {5, 1}, {5, 99}};
   std::mt19937 random(1);
-  Segment segment = Call(0, false).from_phone();
+  Segment segment = Call(0, false).from_client();
   size_t found = 0;
   for (int i = 0; i < 50'000; ++i) {
     segment.options.clear();
@@ -114,7 +114,7 @@ TEST(Checksum, ACarryFromTheFirstFoldIsFoldedToo) { EXPECT_EQ(fold(0x1ffff), 1);
 
 RC_GTEST_PROP(Checksum, StaysRightWhenOptionsAreRewrittenAtAnyOffset,
               (const std::array<uint8_t, 16>& options, const std::array<uint8_t, 4>& word)) {
-  Segment segment = Call(0, false).from_phone();
+  Segment segment = Call(0, false).from_client();
   segment.options.assign(options.begin(), options.end());
   Bytes bytes = build_segment(segment);
   rewrite_tcp(&bytes[20], *rc::gen::inRange(20U, 33U), word.data(), word.size());

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "packet/gate/tcp/echo.hpp"
 #include "packet/gate/handshake/handshake.hpp"
+#include "packet/gate/tcp/echo.hpp"
 #include "unit/known_issue.hpp"
 
 namespace hover {
@@ -122,13 +122,13 @@ TEST(StampMark, IsNotOnAClockInMicrosecondsOrOneWithNoOffset) {
   EXPECT_FALSE(StampMark::is_on({.offset = 0}));
 }
 
-// That release marked a socket by a clock in microseconds that starts at the host's. Its phone holds a stamp, and
+// That release marked a socket by a clock in microseconds that starts at the host's. Its client holds a stamp, and
 // refuses the socket's own clock.
 TEST(StampMark, IsOnASocketThatAGateOf040Stamped) {
   KNOWN_ISSUE("Upgrades", EXPECT_TRUE(StampMark::is_on({.in_microseconds = true, .offset = 0})));
 }
 
-RC_GTEST_PROP(Echo, MovesTheCountPastWhateverAStuckPhoneHolds, (bool leaked, bool repeats)) {
+RC_GTEST_PROP(Echo, MovesTheCountPastWhateverAStuckClientHolds, (bool leaked, bool repeats)) {
   const FlowHash hash = any_hash();
   const BackendId backend = backend_id(below(max_backends));
   SocketView socket{.stamped = true,

@@ -3,10 +3,10 @@
 #include <gmock/gmock.h>
 
 #include "daemon/config.hpp"
-#include "fleet/set/holdings.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/channel/message_body.hpp"
 #include "fleet/records/view.hpp"
-#include "fleet/base/text.hpp"
+#include "fleet/set/saved_state.hpp"
 #include "gate/claims/claims.hpp"
 #include "gate/handshake/seals.hpp"
 #include "gate/standing.hpp"
@@ -43,7 +43,7 @@ struct ReleasedFolder : ::testing::TestWithParam<const char*> {
 INSTANTIATE_TEST_SUITE_P(Each, ReleasedFolder, ::testing::Values("0.4.0", "0.5.0", "0.6.0"));
 
 TEST_P(ReleasedFolder, ABalancerFindsTheBackendsAndEverySetting) {
-  const Holdings held = load_holdings(golden("backend-set"), keys.set);
+  const SavedState held = load_saved_state(golden("backend-set"), keys.set);
   const SharedSet set = held.copies.empty() ? held.former : view_of(held.copies.front(), default_name);
   ASSERT_NE(set, nullptr);
   ASSERT_NE(set->set.find(drained), nullptr);
@@ -68,9 +68,9 @@ TEST_P(ReleasedFolder, AGateFindsItsDrainAndEverySetting) {
 TEST_P(ReleasedFolder, AGateClaimsTheConnectionsThatItHadAndNoOther) {
   const Claims claims(*memory.view().tables, 1, golden("opened"), {});
   const Bytes text = golden("phone");
-  const Address phone = parse_address(std::string(text.begin(), text.end())).value();
+  const Address client = parse_address(std::string(text.begin(), text.end())).value();
   for (const uint16_t port : {20'000, 20'001, 20'002, 20'003})
-    EXPECT_EQ(claims.includes(hash_flow(keys.flow, {phone, port, 5222})), port != 20'000) << port;
+    EXPECT_EQ(claims.includes(hash_flow(keys.flow, {client, port, 5222})), port != 20'000) << port;
 }
 
 using ReleasedSeals = ReleasedFolder;
@@ -100,7 +100,7 @@ TEST_P(ReleasedMessages, EachIsReadWhole) {
     types.insert(type_of(message));
   }
   EXPECT_THAT(types, ::testing::IsSupersetOf({Status::type, Quorum::type, Poll::type, PollAnswer::type,
-                                              CopyRequest::type, CopyPart::type, Wills::type}));
+                                              CopyRequest::type, CopyPart::type, ListUpdates::type}));
 }
 
 }  // namespace

@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "control/upgrade/rejoin.hpp"
-#include "fleet/channel/channel.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/channel/channel.hpp"
 #include "gate/standing.hpp"
 #include "os/files.hpp"
 #include "packet/tunnel.hpp"
@@ -67,10 +67,10 @@ TEST(NextRelease, DISABLED_WriteGoldenFiles) {
 }
 
 TEST_P(Release, ItsStoredSetOpensWhole) {
-  const SharedSet set = load_holdings(golden("backend-set"), std::vector{verifying_key(signing)}).former;
+  const SharedSet set = load_saved_state(golden("backend-set"), std::vector{verifying_key(signing)}).former;
   ASSERT_NE(set, nullptr);
   EXPECT_EQ(set->set, sample_set());
-  EXPECT_EQ(store_holdings(set), golden("backend-set")) << "a node can go back to that release";
+  EXPECT_EQ(store_saved_state(set), golden("backend-set")) << "a node can go back to that release";
 }
 
 // 0.4.0's has the same form.

@@ -31,7 +31,9 @@ struct Pool {
   std::optional<int> first_laggard(int periods, const Mean& mean) {
     std::mt19937 dice(periods);
     std::array<std::array<uint32_t, 2>, 4> served{};
-    const auto draw = [&](double phones) { return phones > 0 ? std::poisson_distribution<uint32_t>(phones)(dice) : 0; };
+    const auto draw = [&](double clients) {
+      return clients > 0 ? std::poisson_distribution<uint32_t>(clients)(dice) : 0;
+    };
     for (int period = 1; period <= periods; ++period) {
       for (uint32_t id = 0; id < 4; ++id) {
         for (const uint32_t door : {0, 1}) served.at(id).at(door) += draw(mean(period, id, door));
@@ -65,7 +67,7 @@ TEST(Laggards, OneThatServesNobodyIsFoundOnEnoughSamples) {
   EXPECT_GE(found_at(0.5), 20);
 }
 
-TEST(Laggards, SoIsOneThatFailsAThirdOfItsPhones) {
+TEST(Laggards, SoIsOneThatFailsAThirdOfItsClients) {
   const auto found = Pool().first_laggard(200, [](int, uint32_t id, auto) { return id == 0 ? 100 : 150; });
   KNOWN_ISSUE("Health", EXPECT_TRUE(found));
 }
@@ -126,7 +128,7 @@ TEST(Laggards, OneIsLeftBehindAtOnceUnlessItsShareHasJustRisen) {
   }
 }
 
-TEST(Laggards, OneIsBehindOnlyIfItIsSoWithAndWithoutThePhonesInDoubt) {
+TEST(Laggards, OneIsBehindOnlyIfItIsSoWithAndWithoutTheClientsInDoubt) {
   using Counts = std::array<uint32_t, 2>;  // Served and in doubt, in each period.
   const auto is_behind = [](Counts own, Counts others) {
     const Pool pool;
@@ -153,7 +155,7 @@ struct Canary : Pool {
     tables->splits[0].set(1, {0, 1}, Split::whole);
   }
 
-  // The backends that are ever behind, if each serves so many phones in a period.
+  // The backends that are ever behind, if each serves so many clients in a period.
   std::set<uint32_t> laggards_at(double in_main_pool, double in_canary) {
     const std::vector<Directory::Entrance> entrances{{0, {{0, {0, 0}, 9}, {1, {0, 1}, 1}}}};
     std::mt19937 dice(entrances.size());
@@ -195,11 +197,11 @@ TEST(Outcomes, FakeSynsAloneBlameNobodyAndNorDoesBeingSentFew) {
 
 // A balancer says at each tick that the door is behind, as it does if an outsider's handshakes favour other backends.
 struct Flooded {
-  // Returns whether the door was shut. One real phone comes every `gap` ticks, or none if that is zero.
+  // Returns whether the door was shut. One real client comes every `gap` ticks, or none if that is zero.
   bool run(uint16_t ticks, uint16_t gap) {
     for (uint16_t tick = 1; tick <= ticks && !outcomes.ill(); ++tick) {
       for (int fakes = 0; fakes < 100; ++fakes) outcomes.note_answered();
-      if (gap != 0 && tick % gap == 0) outcomes.note_opened({.phone_port = tick});
+      if (gap != 0 && tick % gap == 0) outcomes.note_opened({.client_port = tick});
       outcomes.tick();
       outcomes.note_behind();
     }
@@ -212,7 +214,7 @@ struct Flooded {
 TEST(Outcomes, NoFloodShutsADoorAtWhichHandshakesFinish) {
   Flooded door;
   EXPECT_FALSE(door.run(600, 15));
-  EXPECT_FALSE(door.run(6000, 100));  // Its phones have become rare.
+  EXPECT_FALSE(door.run(6000, 100));  // Its clients have become rare.
 }
 
 TEST(Outcomes, ADoorAtWhichNoHandshakeFinishesIsShutAfterTwoSeconds) {
@@ -227,10 +229,10 @@ TEST(Outcomes, AFewHandshakesHideNoDoorWhoseRepliesAreLost) {
   Outcomes outcomes;
   uint16_t tick = 0;
   for (; tick < 200 && !outcomes.ill(); ++tick) {
-    for (uint16_t phone = 0; phone < 4; ++phone) {
+    for (uint16_t client = 0; client < 4; ++client) {
       outcomes.note_answered();
-      if (tick < 100 || (phone == 0 && tick % 2 == 0))
-        outcomes.note_opened({.phone_port = tick, .service_port = phone});
+      if (tick < 100 || (client == 0 && tick % 2 == 0))
+        outcomes.note_opened({.client_port = tick, .service_port = client});
     }
     outcomes.tick();
     outcomes.note_behind();
@@ -249,7 +251,7 @@ TEST(Outcomes, ADoorThatIsLeftBehindNeedsNoBetterPastButMustLeaveHandshakesUnfin
   Outcomes spared;
   for (uint16_t port = 0; port < 100; ++port) {
     spared.note_answered();
-    spared.note_opened({.phone_port = port});
+    spared.note_opened({.client_port = port});
     spared.tick();
     spared.note_behind(true);
   }
@@ -259,8 +261,8 @@ TEST(Outcomes, ADoorThatIsLeftBehindNeedsNoBetterPastButMustLeaveHandshakesUnfin
 TEST(Outcomes, AServerThatRepliesAgainServesAtOnceHoweverLongItHungUp) {
   Outcomes outcomes;
   for (uint16_t tick = 0; tick < 1010; ++tick) {
-    outcomes.note_opened({.phone_port = tick});
-    if (tick < 1000) outcomes.note_hung_up({.phone_port = tick});
+    outcomes.note_opened({.client_port = tick});
+    if (tick < 1000) outcomes.note_hung_up({.client_port = tick});
     outcomes.tick([](const Flow& /*flow*/) { return false; });
   }
   EXPECT_EQ(outcomes.served(), 8);
@@ -269,8 +271,8 @@ TEST(Outcomes, AServerThatRepliesAgainServesAtOnceHoweverLongItHungUp) {
 TEST(Outcomes, AOneWayServerThatStallsServesNoMoreThanItsPeers) {
   Outcomes outcomes;
   for (uint16_t tick = 0; tick < 1050; ++tick) {
-    outcomes.note_opened({.phone_port = tick});
-    if (tick < 1000) outcomes.note_hung_up({.phone_port = tick});
+    outcomes.note_opened({.client_port = tick});
+    if (tick < 1000) outcomes.note_hung_up({.client_port = tick});
     outcomes.tick();
     ASSERT_TRUE(tick >= 1030 || outcomes.served() == 0) << tick;
   }
@@ -280,8 +282,8 @@ TEST(Outcomes, AOneWayServerThatStallsServesNoMoreThanItsPeers) {
 TEST(Outcomes, HealthChecksNeitherCountAsServedNorHideAServerThatHangsUp) {
   Outcomes outcomes;
   for (uint16_t port = 0; port < 100; ++port) {
-    outcomes.note_opened({.phone_port = port});
-    port < 95 ? outcomes.note_unused({.phone_port = port}) : outcomes.note_hung_up({.phone_port = port});
+    outcomes.note_opened({.client_port = port});
+    port < 95 ? outcomes.note_unused({.client_port = port}) : outcomes.note_hung_up({.client_port = port});
   }
   for (int tick = 0; tick < 4; ++tick) outcomes.tick();
   EXPECT_EQ(outcomes.served(), 0);
@@ -292,21 +294,21 @@ TEST(Outcomes, HealthChecksNeitherCountAsServedNorHideAServerThatHangsUp) {
 TEST(Outcomes, StrangersThatTheServerHangsUpOnEndNoTrial) {
   Outcomes outcomes;
   for (uint16_t port = 0; port < 500; ++port) {
-    outcomes.note_opened({.phone_port = port});
-    outcomes.note_hung_up({.phone_port = port});
+    outcomes.note_opened({.client_port = port});
+    outcomes.note_hung_up({.client_port = port});
     if (port == 10) outcomes.note_behind();
     outcomes.tick();
     ASSERT_EQ(outcomes.ill().has_value(), port >= 10 && port < 59) << port;
   }
 }
 
-TEST(Outcomes, NorDoTheyShutADoorThatServesItsOwnPhones) {
+TEST(Outcomes, NorDoTheyShutADoorThatServesItsOwnClients) {
   Outcomes outcomes;
   for (uint16_t tick = 0; tick < 620; ++tick) {
-    outcomes.note_opened({.phone_port = tick});
+    outcomes.note_opened({.client_port = tick});
     for (uint16_t stranger = 1; tick >= 600 && stranger <= 5; ++stranger) {
-      outcomes.note_opened({.phone_port = tick, .service_port = stranger});
-      outcomes.note_hung_up({.phone_port = tick, .service_port = stranger});
+      outcomes.note_opened({.client_port = tick, .service_port = stranger});
+      outcomes.note_hung_up({.client_port = tick, .service_port = stranger});
     }
     outcomes.tick();
   }
@@ -330,8 +332,8 @@ TEST(Outcomes, ABackendStaysOutForLongerAfterEachFailedTrial) {
   Outcomes outcomes;
   for (const int spell : {50, 150, 450, 600, 600}) {
     for (uint16_t port = 0; port < 4; ++port) {
-      outcomes.note_opened({.phone_port = port});
-      outcomes.note_hung_up({.phone_port = port});
+      outcomes.note_opened({.client_port = port});
+      outcomes.note_hung_up({.client_port = port});
     }
     outcomes.note_behind();
     for (int tick = 0; tick < spell; ++tick) {
@@ -342,11 +344,11 @@ TEST(Outcomes, ABackendStaysOutForLongerAfterEachFailedTrial) {
   }
 }
 
-TEST(Outcomes, AQueueMustStandForSecondsBeforeItsPhonesCountAsUnserved) {
+TEST(Outcomes, AQueueMustStandForSecondsBeforeItsClientsCountAsUnserved) {
   Outcomes outcomes;
   uint16_t ticks = 0;
   for (; ticks < 100 && !outcomes.ill(); ++ticks) {
-    outcomes.note_opened({.phone_port = ticks});
+    outcomes.note_opened({.client_port = ticks});
     outcomes.note_queue_stands(2 + ticks);
     outcomes.note_behind();
     outcomes.tick();
@@ -367,7 +369,7 @@ TEST(Relays, WithoutTheProcessOneThatBringsNoPacketsIsPassedOver) {
 
 TEST(Relays, ABalancerPassesOnOnlyTheServicesReplies) {
   const Address vip = Address::of({0xc000020a});
-  const Address phone = Address::of({0xc6336401});
+  const Address client = Address::of({0xc6336401});
   const auto tables = std::make_unique<Tables>();
   tables->service = {.ipv4 = vip, .ports = {443}};
   const auto passes = [&](const Address& from, uint16_t port, const Address& to, uint8_t flags) {
@@ -375,11 +377,11 @@ TEST(Relays, ABalancerPassesOnOnlyTheServicesReplies) {
     Packet packet;
     return parse_reply(*tables, bytes.data(), bytes.data() + bytes.size(), packet) == Drop::none;
   };
-  EXPECT_TRUE(passes(vip, 443, phone, tcp::ack));
+  EXPECT_TRUE(passes(vip, 443, client, tcp::ack));
   EXPECT_TRUE(passes(vip, 50'000, vip, tcp::syn | tcp::ack));
-  EXPECT_FALSE(passes(phone, 443, phone, tcp::ack));
-  EXPECT_FALSE(passes(vip, 22, phone, tcp::ack));
-  EXPECT_FALSE(passes(vip, 443, phone, tcp::syn));
+  EXPECT_FALSE(passes(client, 443, client, tcp::ack));
+  EXPECT_FALSE(passes(vip, 22, client, tcp::ack));
+  EXPECT_FALSE(passes(vip, 443, client, tcp::syn));
   EXPECT_FALSE(passes(vip, 443, vip, tcp::ack));
 }
 

@@ -1,4 +1,4 @@
-// Real balancers and gates on a network with no delay by default. A test plays the phones, the servers and the
+// Real balancers and gates on a network with no delay by default. A test plays the clients, the servers and the
 // controller.
 #pragma once
 
@@ -9,7 +9,7 @@
 #include <set>
 
 #include "balancer/balancer.hpp"
-#include "control/drain/notary.hpp"
+#include "control/drain/permit_signer.hpp"
 #include "gate/gate.hpp"
 #include "os/files.hpp"
 #include "support/knocks.hpp"
@@ -129,7 +129,7 @@ class SmallFleet {
     }
   }
 
-  // The router sends a phone's packet to a balancer. Returns the backend that answered it, or whose kernel got it.
+  // The router sends a client's packet to a balancer. Returns the backend that answered it, or whose kernel got it.
   std::optional<size_t> send(size_t balancer, const Bytes& packet) {
     last_delivery_.reset();
     packets_.push_back({router, {balancer_address(balancer), packet}});
@@ -138,13 +138,13 @@ class SmallFleet {
   }
   std::optional<size_t> send(size_t balancer, const Segment& segment) { return send(balancer, build_segment(segment)); }
 
-  // The call's socket comes to the call's numbers, and sends a segment. Returns it as the phone gets it, if the gate
+  // The call's socket comes to the call's numbers, and sends a segment. Returns it as the client gets it, if the gate
   // lets it leave.
   std::optional<Bytes> reply(Call& call, uint8_t flags = tcp::ack) {
     ModelHost& host = backends[call.backend].host;
     if (const auto found = host.sockets.find(call.flow); found != host.sockets.end()) {
       SocketView& socket = found->second;
-      socket.bytes_received += call.phone_seq - std::exchange(socket.receive_next, call.phone_seq);
+      socket.bytes_received += call.client_seq - std::exchange(socket.receive_next, call.client_seq);
       socket.bytes_acked += call.server_seq - std::exchange(socket.send_unacked, call.server_seq);
       socket.send_next = call.server_seq;
     }
@@ -156,13 +156,13 @@ class SmallFleet {
 
   // As far as the SYN-ACK.
   Call dial(Call call, size_t balancer = 0) {
-    call.backend = send(balancer, call.from_phone(tcp::syn)).value();
+    call.backend = send(balancer, call.from_client(tcp::syn)).value();
     call.hear_answer(parsed(backends[call.backend].host.sent.back()));
     return call;
   }
   Call connect(Call call, size_t balancer = 0) {
     call = dial(call, balancer);
-    EXPECT_EQ(send(balancer, call.from_phone()), call.backend);
+    EXPECT_EQ(send(balancer, call.from_client()), call.backend);
     EXPECT_TRUE(reply(call));
     return call;
   }
@@ -195,7 +195,7 @@ class SmallFleet {
   void tick(BackendNode& node) const {
     Gate& gate = *node.machine;
     gate.tick(now);
-    if (gate.begin_census(now)) gate.finish_census(node.host.census(), now);
+    if (gate.begin_socket_dump(now)) gate.finish_socket_dump(node.host.socket_dump(), now);
     node.seals = gate.take_seals().value_or(node.seals);
     if (auto hashes = gate.take_opened(now)) node.opened = std::move(*hashes);
   }
@@ -215,11 +215,11 @@ class SmallFleet {
     const auto post = [](std::vector<Flight>& flights, Ipv4 from, std::vector<Datagram> datagrams) {
       for (Datagram& datagram : datagrams) flights.emplace_back(from, std::move(datagram));
     };
-    if (notary_.begin_read(now)) {
+    if (permit_signer_.begin_read(now)) {
       const SignedSet confirmed{set};
-      notary_.end_read(&confirmed, config.drain_deadline);
+      permit_signer_.end_read(&confirmed, config.drain_deadline);
     }
-    notary_.tick(signing_key_);
+    permit_signer_.tick(signing_key_);
     post(messages_, controller, control_.take_outgoing());
     for (size_t i = 0; i < backends.size(); ++i) {
       if (!backends[i].machine) continue;
@@ -248,7 +248,7 @@ class SmallFleet {
 
   void carry_message(Ipv4 from, const Datagram& datagram) {
     if (const auto got = datagram.to == controller ? control_.receive(from, datagram.bytes) : std::nullopt) {
-      if (const auto* ask = part_of(got->message, &Quorum::ask_drain)) notary_.ask(*got, *ask);
+      if (const auto* ask = part_of(got->message, &Quorum::ask_drain)) permit_signer_.ask(*got, *ask);
       if (std::holds_alternative<CopyRequest>(got->message)) control_set_.handle(*got, now);
       if (vouches_) control_.reply(*got, Status{.greeting = Greeting{Role::controller, true, control_set_.version()}});
       if (const auto* probe = vouches_ ? part_of(got->message, &Quorum::seek) : nullptr) {
@@ -280,7 +280,8 @@ class SmallFleet {
       Arrival arrival;
       const Verdict verdict = decide_datagram(node->view, from, bytes.data(), bytes.data() + bytes.size(), arrival);
       const Bytes packet(bytes.begin() + arrival.packet_at, bytes.end());
-      if (verdict.errand != Errand::none) node->machine->handle_referral({verdict.errand, arrival, packet}, now);
+      if (verdict.slow_task != SlowTask::none)
+        node->machine->handle_referral({verdict.slow_task, arrival, packet}, now);
       if (!verdict.next_hop) return;
       Outbox outbox;
       outbox.send(verdict, packet);
@@ -290,7 +291,7 @@ class SmallFleet {
 
   SigningKey signing_key_{{6}};
   Channel control_{controller, keys.control, 0};
-  Notary notary_{control_};
+  PermitSigner permit_signer_{control_};
   SetExchange control_set_{control_, keys.set};
   std::vector<Flight> messages_;
   std::multimap<Instant, Flight> from_gates_;

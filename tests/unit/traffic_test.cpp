@@ -15,7 +15,7 @@
 namespace hover {
 namespace {
 
-constexpr Ipv4 phone{0x6440'0001};
+constexpr Ipv4 client{0x6440'0001};
 
 struct Observer {
   void show(Ipv4 source, size_t payload = 20, BackendId backend = {}) {
@@ -66,20 +66,20 @@ TEST(Samples, ASuddenFloodIsMeasuredAndCalmTrafficIsCountedExactlyAgain) {
   Observer balancer;
   TrafficMeter meter(*balancer.sampler);
   Instant now;
-  // Every fourth packet is the phone's, so taking every 2^n-th would find all of them or none.
+  // Every fourth packet is the client's, so taking every 2^n-th would find all of them or none.
   for (uint32_t i = 0; i < 200'000; ++i) {
-    balancer.show(i % 4 == 0 ? phone : Ipv4{i}, 20, backend_id(i % 1000));
+    balancer.show(i % 4 == 0 ? client : Ipv4{i}, 20, backend_id(i % 1000));
     if (i % 20'000 == 19'999) meter.tick(set, {}, now += 10ms);
   }
   const TrafficSummary flood = meter.summary();
-  EXPECT_EQ(flood.sources.front().name, Address::of(phone));
+  EXPECT_EQ(flood.sources.front().name, Address::of(client));
   EXPECT_NEAR(flood.sources.front().volume.packets, 50'000, 2500);
   EXPECT_NEAR(flood.services.front().volume.bytes, 200'000 * 40, 80'000);
   EXPECT_LT(flood.services.front().volume.samples, 6000);
   EXPECT_EQ(meter.by_backend().size(), TrafficMeter::max_named_backends + 1);
 
   for (int tick = 0; tick < 50; ++tick) meter.tick(set, {}, now += 100ms);
-  for (int packet = 0; packet < 7; ++packet) balancer.show(phone);
+  for (int packet = 0; packet < 7; ++packet) balancer.show(client);
   meter.tick(set, {}, now);
   EXPECT_EQ(meter.summary().backends.front().volume.packets, 7);
 }
@@ -126,10 +126,10 @@ struct Captures : ::testing::Test {
   std::vector<VerifyingKey> keys = {verifying_key(key)};
   TapOrder last_order;
   TrafficWatch watch{controllers_end, key, 3};
-  CaptureRequest request{"first", {Address::of(phone)}};
+  CaptureRequest request{"first", {Address::of(client)}};
 };
 
-TEST_F(Captures, EachOfThePhonesPacketsComesOnceAndInOrderThoughItsNodeRestarts) {
+TEST_F(Captures, EachOfTheClientsPacketsComesOnceAndInOrderThoughItsNodeRestarts) {
   poll();
   std::vector<uint32_t> sent;
   for (int life = 0; life < 2; ++life) {
@@ -138,7 +138,7 @@ TEST_F(Captures, EachOfThePhonesPacketsComesOnceAndInOrderThoughItsNodeRestarts)
     ASSERT_EQ(poll().state, CaptureProgress::State::running);
     for (uint32_t payload = 20; payload < 9000; payload += 300) {
       node.show({77}, payload);
-      node.show(phone, payload);
+      node.show(client, payload);
       sent.push_back(20 + payload);
     }
     run_for(3s);
@@ -160,7 +160,7 @@ TEST_F(Captures, EachOfThePhonesPacketsComesOnceAndInOrderThoughItsNodeRestarts)
 TEST_F(Captures, AFloodIsCountedAsLostAndASecondCaptureIsRefused) {
   poll();
   run_for(1s);
-  for (int packet = 0; packet < 1000; ++packet) node.show(phone, 980);
+  for (int packet = 0; packet < 1000; ++packet) node.show(client, 980);
   run_for(4s);
   const CaptureProgress progress = poll();
   EXPECT_GT(progress.lost, 0);

@@ -51,13 +51,13 @@ std::vector<Message> samples() {
             .locates = {flow4},
             .recalls = {lookup},
             .explain = Explain{1, flow4},
-            .find_phone = FindPhone{1, flow6}},
+            .find_client = FindClient{1, flow6}},
       Answers{
           .lookups = {{1, none}, {2, unsure}, {3, half_open}, {4, remnant}, {5, established}, {6, established, true}},
           .located = {{flow4, 3, 4}},
           .recalled = {{1, backend_id(2)}},
           .explanation = Explanation{1, version, {{2}}, {{3}}, {{4}, {5}}},
-          .phone_found = PhoneFound{1, {2, 3}, {{4}, {5}}}},
+          .client_found = ClientFound{1, {2, 3}, {{4}, {5}}}},
       Knock{1}};
 }
 

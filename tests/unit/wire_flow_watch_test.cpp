@@ -42,18 +42,18 @@ class WireFlowWatch : public testing::Test {
     return mkdtemp(path.data());
   }
 
-  Bytes phone_sends(uint8_t flags, uint32_t seq, uint32_t balancer = 1) {
+  Bytes client_sends(uint8_t flags, uint32_t seq, uint32_t balancer = 1) {
     Bytes bytes = build_segment({.source = parse_address("100.64.0.9").value(),
                                  .destination = service_address(false),
                                  .seq = seq,
                                  .flags = flags,
                                  .timestamp = Segment::Timestamp{1, 2}});
-    watch->from_phone(bytes.data(), parsed(bytes), the_flow, balancer, 0, 0);
+    watch->from_client(bytes.data(), parsed(bytes), the_flow, balancer, 0, 0);
     return bytes;
   }
 
   void handshake(uint32_t seq, uint32_t backend) {
-    phone_sends(tcp::syn, seq);
+    client_sends(tcp::syn, seq);
     backend_sends(tcp::syn | tcp::ack, seq + 1, backend);
   }
 
@@ -61,7 +61,7 @@ class WireFlowWatch : public testing::Test {
     Bytes bytes = build_segment(
         {.source = service_address(false), .destination = fake_address(false, 1), .ack = ack, .flags = flags});
     bytes[1] = type_of_service;
-    watch->to_phone(bytes.data(), parsed(bytes), the_flow, backend, 0);
+    watch->to_client(bytes.data(), parsed(bytes), the_flow, backend, 0);
   }
 
   std::filesystem::path folder = new_folder();
@@ -71,28 +71,28 @@ class WireFlowWatch : public testing::Test {
 TEST_F(WireFlowWatch, APacketIsMarkedWithTheFirstBackendThatAnswered) {
   handshake(100, first_backend);
   handshake(100, second_backend);
-  EXPECT_EQ(owner_of(phone_sends(tcp::ack, 101)), first_backend);
+  EXPECT_EQ(owner_of(client_sends(tcp::ack, 101)), first_backend);
 }
 
 TEST_F(WireFlowWatch, ASynAckNamesTheSynThatItReflects) {
-  phone_sends(tcp::syn, 100);
-  phone_sends(tcp::syn, 100, 0);
-  backend_sends(tcp::syn | tcp::ack, 101, first_backend, phone_sends(tcp::syn, 100)[1]);
+  client_sends(tcp::syn, 100);
+  client_sends(tcp::syn, 100, 0);
+  backend_sends(tcp::syn | tcp::ack, 101, first_backend, client_sends(tcp::syn, 100)[1]);
   watch.reset();
   EXPECT_EQ(read_records<SynAck>(folder).at(0).syn, 1);
 }
 
-TEST_F(WireFlowWatch, AKeepaliveIsVoidOnceThePhoneHasSentSomethingLater) {
+TEST_F(WireFlowWatch, AKeepaliveIsVoidOnceTheClientHasSentSomethingLater) {
   handshake(100, first_backend);
-  const Packet keepalive = parsed(phone_sends(tcp::ack, 100));
+  const Packet keepalive = parsed(client_sends(tcp::ack, 100));
   EXPECT_TRUE(watch->is_keepalive(keepalive, the_flow));
-  EXPECT_FALSE(watch->is_keepalive(parsed(phone_sends(tcp::ack, 101)), the_flow));
-  phone_sends(tcp::ack | tcp::fin, 101);
+  EXPECT_FALSE(watch->is_keepalive(parsed(client_sends(tcp::ack, 101)), the_flow));
+  client_sends(tcp::ack | tcp::fin, 101);
   EXPECT_FALSE(watch->is_keepalive(keepalive, the_flow));
 }
 
 TEST_F(WireFlowWatch, ResetsAreRecordedWithTheirSender) {
-  phone_sends(tcp::rst, 100);
+  client_sends(tcp::rst, 100);
   backend_sends(tcp::rst, 0, second_backend);
   watch.reset();
   const std::vector<Reset> resets = read_records<Reset>(folder);
@@ -104,21 +104,21 @@ TEST_F(WireFlowWatch, ResetsAreRecordedWithTheirSender) {
 TEST_F(WireFlowWatch, AReusedTupleIsAnotherConnection) {
   handshake(100, first_backend);
   handshake(9000, second_backend);
-  EXPECT_EQ(owner_of(phone_sends(tcp::ack, 9001)), second_backend);
-  EXPECT_EQ(owner_of(phone_sends(tcp::rst, 101)), 0);
+  EXPECT_EQ(owner_of(client_sends(tcp::ack, 9001)), second_backend);
+  EXPECT_EQ(owner_of(client_sends(tcp::rst, 101)), 0);
 }
 
 TEST_F(WireFlowWatch, OnlyAKeepaliveLosesItsTimestamp) {
   handshake(100, first_backend);
-  EXPECT_NE(parsed(phone_sends(tcp::ack, 101)).timestamp_at, 0);
-  const Bytes keepalive = phone_sends(tcp::ack, 100);
+  EXPECT_NE(parsed(client_sends(tcp::ack, 101)).timestamp_at, 0);
+  const Bytes keepalive = client_sends(tcp::ack, 100);
   EXPECT_EQ(parsed(keepalive).timestamp_at, 0);
   EXPECT_TRUE(has_good_checksum(keepalive));
 }
 
 TEST_F(WireFlowWatch, AMoveIsRecordedOnce) {
   handshake(100, first_backend);
-  for (const uint32_t balancer : {1, 0, 2, 2}) phone_sends(tcp::ack, 101, balancer);
+  for (const uint32_t balancer : {1, 0, 2, 2}) client_sends(tcp::ack, 101, balancer);
   watch.reset();
   const auto moves = read_records<Move>(folder);
   ASSERT_EQ(moves.size(), 1);
@@ -154,7 +154,7 @@ TEST(WireFlood, ARouterThatStalledDoesNotMakeUpForIt) {
   EXPECT_EQ(orders[0].count, 50);
 }
 
-TEST(WireFlood, HalfAreIpv6AndHalfCarryATimestampAndNoneIsAPhones) {
+TEST(WireFlood, HalfAreIpv6AndHalfCarryATimestampAndNoneIsAClients) {
   Random random(1, 1);
   for (const FloodKind kind : {FloodKind::syn, FloodKind::ack, FloodKind::rst}) {
     int ipv4_packets = 0;

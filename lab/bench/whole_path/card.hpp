@@ -1,4 +1,4 @@
-// What the benchmark's network card (card.bpf.cpp) tells the scripted phones.
+// What the benchmark's network card (card.bpf.cpp) tells the scripted clients.
 #pragma once
 
 #include "packet/bytes.hpp"
@@ -8,7 +8,7 @@ namespace hover::lab {
 // The headers of a frame that the backend sent. A bounce has no flags.
 struct SentFrame {
   uint32_t serial;  // Written last.
-  uint32_t phone;   // The last four bytes of its address.
+  uint32_t client;  // The last four bytes of its address.
   uint32_t seq, ack, timestamp, payload;
   uint32_t window;
   uint8_t flags, scale;

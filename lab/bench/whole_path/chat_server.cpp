@@ -53,19 +53,19 @@ void ChatServer::serve() {
         continue;
       }
       if ((event.events & EPOLLHUP) != 0) return;
-      for (int phone = 0; (phone = accept4(fd, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) watch(phone);
+      for (int client = 0; (client = accept4(fd, nullptr, nullptr, SOCK_CLOEXEC)) >= 0;) watch(client);
     }
   }
 }
 
-void ChatServer::answer(int phone, std::span<uint8_t> buffer) {
-  const ssize_t size = recv(phone, buffer.data(), buffer.size(), 0);
+void ChatServer::answer(int client, std::span<uint8_t> buffer) {
+  const ssize_t size = recv(client, buffer.data(), buffer.size(), 0);
   const auto request = static_cast<Request>(buffer[0]);
   const auto send_copies = [&](size_t copies, ssize_t bytes) {
-    while (copies > 0 && send(phone, buffer.data(), bytes, MSG_NOSIGNAL) == bytes) --copies;
+    while (copies > 0 && send(client, buffer.data(), bytes, MSG_NOSIGNAL) == bytes) --copies;
   };
   if (size <= 0) {
-    close(phone);
+    close(client);
   } else if (request == Request::upload) {
     uploaded_ += size;
   } else if (request == Request::download) {

@@ -28,7 +28,7 @@ class ChatServer {
 
  private:
   void serve();
-  void answer(int phone, std::span<uint8_t> buffer);
+  void answer(int client, std::span<uint8_t> buffer);
 
   Fd listener_;
   std::atomic<uint64_t> uploaded_ = 0;

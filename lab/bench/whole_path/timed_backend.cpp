@@ -15,7 +15,7 @@ namespace {
 using namespace site;
 
 constexpr uint32_t at_once = 32;
-constexpr uint32_t bulk_phones = 4;  // The first two upload, one in each family, and the next two download.
+constexpr uint32_t bulk_clients = 4;  // The first two upload, one in each family, and the next two download.
 
 }  // namespace
 
@@ -44,10 +44,10 @@ TimedBackend::TimedBackend(Setup setup)
   }
 
   const NetNamespace::Visit outside(outside_);
-  phones_.emplace("phones", *reinterpret_cast<SentFrames*>(sent_frames_->bytes().data()), setup_.front != Front::plain,
-                  gate_ ? std::optional(gate_->flow_key()) : std::nullopt);
-  for (uint32_t id = 0; id < setup_.connections; phones_->settle()) {
-    for (const uint32_t end = phones_->call(at_once) + at_once; id < end; ++id) phones_->say(id, Request::echo);
+  clients_.emplace("phones", *reinterpret_cast<SentFrames*>(sent_frames_->bytes().data()), setup_.front != Front::plain,
+                   gate_ ? std::optional(gate_->flow_key()) : std::nullopt);
+  for (uint32_t id = 0; id < setup_.connections; clients_->settle()) {
+    for (const uint32_t end = clients_->call(at_once) + at_once; id < end; ++id) clients_->say(id, Request::echo);
   }
   finish();
 }
@@ -91,7 +91,7 @@ double TimedBackend::measure(const Work& work) {
   if (work.perform == &TimedBackend::fake_syns && !gate_) network_.set("ipv4/tcp_syncookies", "2");
   if (work.perform == &TimedBackend::rest && gate_) gate_->await_accepting();
   pin_to_cpu(work.is_paced ? setup_.pacing_cpu : setup_.cpu);
-  phones_->take_replies();
+  clients_->take_replies();
   const double before = used_ns();
   const double units = (this->*work.perform)();
   finish();
@@ -99,10 +99,10 @@ double TimedBackend::measure(const Work& work) {
 }
 
 void TimedBackend::finish() {
-  phones_->settle();
-  phones_->flush();
+  clients_->settle();
+  clients_->flush();
   std::this_thread::sleep_for(1ms);
-  phones_->take_replies();
+  clients_->take_replies();
 }
 
 double TimedBackend::used_ns() const {
@@ -112,18 +112,18 @@ double TimedBackend::used_ns() const {
 }
 
 // With a Zipf skew of 0.8.
-ScriptedPhones::Id TimedBackend::draw_phone() {
+ScriptedClients::Id TimedBackend::draw_client() {
   for (int tries = 0; tries < 100'000; ++tries) {
     const double place = std::pow(std::uniform_real_distribution()(random_), 5);
-    const auto id = bulk_phones + static_cast<uint32_t>(place * (setup_.connections - bulk_phones));
-    if (!phones_->is_waiting(id)) return id;
+    const auto id = bulk_clients + static_cast<uint32_t>(place * (setup_.connections - bulk_clients));
+    if (!clients_->is_waiting(id)) return id;
   }
   throw Error("a backend answers nobody");
 }
 
 double TimedBackend::messages(Request request, uint32_t turns) {
-  for (uint32_t turn = 0; turn < turns; ++turn, phones_->settle()) {
-    for (uint32_t i = 0; i < at_once; ++i) phones_->say(draw_phone(), request);
+  for (uint32_t turn = 0; turn < turns; ++turn, clients_->settle()) {
+    for (uint32_t i = 0; i < at_once; ++i) clients_->say(draw_client(), request);
   }
   return turns * at_once;
 }
@@ -134,8 +134,8 @@ double TimedBackend::paced() {
   Instant due = now();
   for (int i = 0; i < packets; ++i) {
     for (due = std::max(due + 300us, now()); now() < due;) std::this_thread::yield();
-    i % 2 == 0 ? phones_->say(draw_phone(), Request::two_echoes) : phones_->take_replies();
-    phones_->flush();
+    i % 2 == 0 ? clients_->say(draw_client(), Request::two_echoes) : clients_->take_replies();
+    clients_->flush();
   }
   return packets;
 }
@@ -145,11 +145,11 @@ double TimedBackend::rest() {
   constexpr int polls = 48;
   const Instant began = now();
   for (int i = 1; i <= polls; ++i) {
-    for (const Datagram& poll : gate_ ? gate_->poll() : std::vector<Datagram>{}) phones_->relay(poll.bytes);
-    phones_->flush();
+    for (const Datagram& poll : gate_ ? gate_->poll() : std::vector<Datagram>{}) clients_->relay(poll.bytes);
+    clients_->flush();
     if (i % 12 == 0) {
       std::this_thread::sleep_for(5ms);
-      phones_->hang_up(phones_->call(1));
+      clients_->hang_up(clients_->call(1));
       finish();
     }
     std::this_thread::sleep_until(began + i * 1'000'000us / polls);
@@ -160,44 +160,44 @@ double TimedBackend::rest() {
 double TimedBackend::short_connections() {
   constexpr uint32_t turns = 60;
   for (uint32_t turn = 0; turn < turns; ++turn) {
-    const ScriptedPhones::Id first = phones_->call(at_once);
-    for (uint32_t i = 0; i < at_once; ++i) phones_->say(first + i, Request::echo);
-    phones_->settle();
-    for (uint32_t i = 0; i < at_once; ++i) phones_->hang_up(first + i);
-    phones_->settle();
+    const ScriptedClients::Id first = clients_->call(at_once);
+    for (uint32_t i = 0; i < at_once; ++i) clients_->say(first + i, Request::echo);
+    clients_->settle();
+    for (uint32_t i = 0; i < at_once; ++i) clients_->hang_up(first + i);
+    clients_->settle();
   }
   return turns * at_once;
 }
 
 double TimedBackend::fakes(uint8_t flags) {
   constexpr uint32_t turns = 100;
-  for (uint32_t turn = 0; turn < turns; ++turn, phones_->settle()) {
-    for (uint32_t i = 0; i < 2 * at_once; ++i) phones_->fake(flags);
+  for (uint32_t turn = 0; turn < turns; ++turn, clients_->settle()) {
+    for (uint32_t i = 0; i < 2 * at_once; ++i) clients_->fake(flags);
   }
   return turns * 2 * at_once;
 }
 
 // In bursts of as many segments as GRO can merge into one buffer.
 double TimedBackend::uploads() {
-  constexpr uint32_t segments = ChatServer::bulk_size / ScriptedPhones::segment_size;
+  constexpr uint32_t segments = ChatServer::bulk_size / ScriptedClients::segment_size;
   constexpr uint32_t longest_burst = 44;
   uint64_t due = server_->uploaded();
-  for (const ScriptedPhones::Id id : {0, 1}) {
+  for (const ScriptedClients::Id id : {0, 1}) {
     for (uint32_t left = segments; left != 0;) {
-      const uint32_t burst = std::min({left, phones_->room_in_segments(id), longest_burst});
-      phones_->upload(id, burst);
+      const uint32_t burst = std::min({left, clients_->room_in_segments(id), longest_burst});
+      clients_->upload(id, burst);
       left -= burst;
-      due += uint64_t{burst} * ScriptedPhones::segment_size;
-      phones_->await([&] { return server_->uploaded() == due && phones_->room_in_segments(id) != 0; });
+      due += uint64_t{burst} * ScriptedClients::segment_size;
+      clients_->await([&] { return server_->uploaded() == due && clients_->room_in_segments(id) != 0; });
     }
   }
-  return 2.0 * segments * ScriptedPhones::segment_size / 1024;
+  return 2.0 * segments * ScriptedClients::segment_size / 1024;
 }
 
 double TimedBackend::downloads() {
-  for (const ScriptedPhones::Id id : {2, 3}) {
-    phones_->say(id, Request::download);
-    while (phones_->is_waiting(id)) phones_->await([&] { return phones_->has_queued(); });
+  for (const ScriptedClients::Id id : {2, 3}) {
+    clients_->say(id, Request::download);
+    while (clients_->is_waiting(id)) clients_->await([&] { return clients_->has_queued(); });
   }
   return 2.0 * ChatServer::bulk_size / 1024;
 }

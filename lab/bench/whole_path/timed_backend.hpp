@@ -4,18 +4,18 @@
 #include <random>
 
 #include "lab/bench/running_gate.hpp"
-#include "lab/bench/whole_path/scripted_phones.hpp"
+#include "lab/bench/whole_path/scripted_clients.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
 
 namespace hover::lab {
 
-// A namespace with a real kernel, a server and its phones' open connections. The cost of some work is the CPU time of
-// the device's receive thread, the core's ksoftirqd, the server and the gate. The phones' own is left out.
+// A namespace with a real kernel, a server and its clients' open connections. The cost of some work is the CPU time of
+// the device's receive thread, the core's ksoftirqd, the server and the gate. The clients' own is left out.
 class TimedBackend {
  public:
   enum class Front : uint8_t {
-    plain,         // The phones' packets come bare.
+    plain,         // The clients' packets come bare.
     decapsulator,  // As behind any balancer that tunnels.
     floor,         // Also finds the socket and rewrites a word, as any gate must, but judges nothing.
     gate,
@@ -27,7 +27,7 @@ class TimedBackend {
     bool firewall = false;
     uint32_t connections = 0;
     unsigned cpu = 0;
-    unsigned pacing_cpu = 0;  // For phones that wait between their packets.
+    unsigned pacing_cpu = 0;  // For clients that wait between their packets.
   };
 
   struct Work {
@@ -54,7 +54,7 @@ class TimedBackend {
   void attach_card();
   void finish();
   [[nodiscard]] double used_ns() const;
-  [[nodiscard]] ScriptedPhones::Id draw_phone();
+  [[nodiscard]] ScriptedClients::Id draw_client();
 
   double chat() { return messages(Request::echo, 400); }
   double busy() { return 2 * messages(Request::two_echoes, 300); }
@@ -77,7 +77,7 @@ class TimedBackend {
   std::vector<clockid_t> clocks_;
   std::optional<ChatServer> server_;
   std::optional<site::RunningGate> gate_;
-  std::optional<ScriptedPhones> phones_;
+  std::optional<ScriptedClients> clients_;
   std::mt19937_64 random_{1};  // NOLINT(cert-msc51-cpp): every backend gets the same traffic.
 };
 

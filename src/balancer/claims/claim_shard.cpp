@@ -7,7 +7,7 @@
 namespace hover {
 namespace {
 
-// Of each kind of upkeep. All the buckets take five seconds.
+// Of each kind of host repair. All the buckets take five seconds.
 constexpr uint32_t buckets_per_tick = ClaimShard::buckets / 512;
 
 // Snapshots pass through the shards one after another, and each would keep room for a whole tick's claims.

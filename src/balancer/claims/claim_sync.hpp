@@ -25,7 +25,7 @@ class ClaimSync {
   void take_early(BackendId id, const ClaimPage& page) { apply(id, page); }
   void tick(Instant now, absl::FunctionRef<bool(BackendId)> is_excused);
   // Call before each tick, with how many lookups have found an owner or an heir since the last.
-  // Phones go before pages.
+  // Clients go before pages.
   void make_way_for(uint32_t rescues);
 
   // Forgets that the claims were up to date.

@@ -6,10 +6,10 @@
 namespace hover {
 namespace {
 
-// A flood spends all of this, at every balancer and at the gates. Real phones need a few dozen a second.
+// A flood spends all of this, at every balancer and at the gates. Real clients need a few dozen a second.
 constexpr uint32_t best_effort_per_second = 1'000;
 
-// A flood this small is looked up whole, so that a phone whose claim has yet to come loses no try to it. Against a
+// A flood this small is looked up whole, so that a client whose claim has yet to come loses no try to it. Against a
 // larger one the extra lookups would go to fakes.
 constexpr uint32_t small_flood_per_second = 5'000;
 constexpr double most_excess = small_flood_per_second / 5.0;
@@ -25,7 +25,7 @@ constexpr uint32_t fragments_per_second = 10'000;
 constexpr uint32_t fragments_per_source_per_second = 80;
 constexpr uint32_t fragments_per_address_per_second = 200;
 
-// A thread that is late for its ticks has no time for a flood's lookups, which would stand in front of real phones'.
+// A thread that is late for its ticks has no time for a flood's lookups, which would stand in front of real clients'.
 constexpr Duration longest_paid_tick = 20ms;
 
 constexpr Duration longest_burst = 30ms;
@@ -33,7 +33,7 @@ constexpr Duration longest_burst = 30ms;
 // The filter passes one fake in 60, so a flood that is just short of being taken for one draws 4,000 lookups a second.
 constexpr uint32_t calm_per_second = 250'000;
 constexpr uint32_t second_tries_per_second = 50'000;
-constexpr Duration turn_time = 100ms;  // Under any phone's timeout.
+constexpr Duration turn_time = 100ms;  // Under any client's timeout.
 
 // Each of these asks two gates or more, so this is about what the thread can do.
 constexpr uint32_t early_per_second = 30'000;

@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "fleet/set/in_force.hpp"
 #include "fleet/messages/traffic.hpp"
+#include "fleet/set/in_force.hpp"
 #include "packet/balancer/floods/sampler.hpp"
 
 namespace hover {

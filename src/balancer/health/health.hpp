@@ -8,10 +8,10 @@
 
 namespace hover {
 
-// What a balancer knows of whether one backend would serve a phone. Poller keeps it.
+// What a balancer knows of whether one backend would serve a client. Poller keeps it.
 struct Condition {
   enum class Contact : uint8_t {
-    answers,       // By the way that phones' packets take.
+    answers,       // By the way that clients' packets take.
     control_only,  // Its data port is out of reach.
     silent,
   };

@@ -10,11 +10,11 @@
 
 namespace hover {
 
-// Finds the backends that serve far fewer new phones than their pool does, for their share of the table. Polls tell
+// Finds the backends that serve far fewer new clients than their pool does, for their share of the table. Polls tell
 // their gates, which know why and decide what to do (gate/health/outcomes.hpp).
 //
-// It counts only phones that were served. Fake SYNs add none and take none away, and a carrier's outage lowers all the
-// counts alike. Each door is judged alone, and all of a backend's are judged together, which takes fewer phones.
+// It counts only clients that were served. Fake SYNs add none and take none away, and a carrier's outage lowers all the
+// counts alike. Each door is judged alone, and all of a backend's are judged together, which takes fewer clients.
 // The pools of a split are compared with each other in the same way.
 class Laggards {
  public:
@@ -31,7 +31,7 @@ class Laggards {
   [[nodiscard]] uint32_t doors_behind(BackendId gate) const {
     return index_of(gate) < accounts_.size() ? accounts_[index_of(gate)].doors_behind : 0;
   }
-  // The same, if hardly any other backend is behind and no delay explains it. Served phones are counted late, so a
+  // The same, if hardly any other backend is behind and no delay explains it. Served clients are counted late, so a
   // backend whose share has just risen must stay behind for seconds.
   [[nodiscard]] uint32_t doors_left_behind(BackendId gate) const {
     return index_of(gate) < accounts_.size() ? accounts_[index_of(gate)].doors_left_behind : 0;
@@ -81,7 +81,7 @@ class Laggards {
   uint32_t periods_since_count_ = 0;
 };
 
-// A gate cannot tell whether some phones were served. Counting them makes a stalled backend put the others behind, and
+// A gate cannot tell whether some clients were served. Counting them makes a stalled backend put the others behind, and
 // not counting them puts its own behind. So a backend is behind only if it is so both ways.
 class SureLaggards {
  public:

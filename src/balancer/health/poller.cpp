@@ -9,7 +9,7 @@ constexpr Duration retry_interval = 100ms;
 constexpr uint32_t misses_until_detour = 1;
 constexpr uint32_t misses_until_silent = 6;
 constexpr uint32_t missed_turns_until_silent = 3;
-constexpr Duration longest_silence = missed_turns_until_silent * Rota::longest_step;
+constexpr Duration longest_silence = missed_turns_until_silent * PollSchedule::longest_step;
 
 // After a poll by each of the other ways, one goes to the control port.
 constexpr uint32_t ways_in_a_round = 3;
@@ -65,7 +65,7 @@ bool Poller::Watched::probe_is_next() const { return misses % ways_in_a_round ==
 // Retries and detours multiply the polls, which would keep a congested network or host congested. So a gate whose
 // answers come late, but do come, is given longer.
 void Poller::Watched::note_round_trip(Duration took) {
-  patience = std::min(std::max(3 * took, patience * 3 / 4), Rota::longest_step);
+  patience = std::min(std::max(3 * took, patience * 3 / 4), PollSchedule::longest_step);
 }
 
 void Poller::follow(SharedSet set, Instant now) {
@@ -101,7 +101,7 @@ void Poller::reassign(BackendId id, Ipv4 address, Instant now) {
   departed_.erase(id);
   if (departs) departed_[id] = {gate.address, now + time_to_tell_departed};
   health_.forget(id);
-  hearsay_.forget(id);
+  gossip_.forget(id);
   paths_.reassign(id, address);
   cuts_.drop(id);
   tables_.is_overdue[index_of(id)].set(false);
@@ -112,15 +112,15 @@ void Poller::reassign(BackendId id, Ipv4 address, Instant now) {
 }
 
 void Poller::tick(Duration elapsed, Instant now) {
-  rota_.resize(members_.size(), peers_.count() + 1, peers_.watchers(now) + 1);
-  const double turns_per_second = rota_.turns_per_second();
+  poll_schedule_.resize(members_.size(), peers_.count() + 1, peers_.watchers(now) + 1);
+  const double turns_per_second = poll_schedule_.turns_per_second();
   spare_.resize(spare_rate * turns_per_second, std::max(spare_burst * turns_per_second, least_spare_burst));
   spare_.earn(elapsed);
   calm_.resize(calm_miss_share * turns_per_second, std::max(calm_miss_share * turns_per_second, least_spare_burst));
   calm_.earn(elapsed);
   relayed_.earn(elapsed);
   laggards_.tick(interval(), now, health_.directory().entrances());
-  rota_.advance(elapsed, gates_.size(), [&](BackendId id) {
+  poll_schedule_.advance(elapsed, gates_.size(), [&](BackendId id) {
     gates_[index_of(id)].has_turn = true;
     pending_[index_of(id)] = 1;
   });
@@ -203,8 +203,7 @@ void Poller::take_turn(BackendId id, Instant now) {
 // Gates whose trouble is known leave half of the budget to those whose trouble is new.
 void Poller::retry(BackendId id, Instant now) {
   const Watched& gate = gates_[index_of(id)];
-  const bool is_known =
-      gate.unreached || hearsay_.is_lost(id) || ((gate.via || paths_.is_sick(id)) && gate.misses == 0);
+  const bool is_known = gate.unreached || gossip_.is_lost(id) || ((gate.via || paths_.is_sick(id)) && gate.misses == 0);
   if (!spare_.has(2) || (is_known && !spare_.is_ample())) return;
   const Ways ways = gate.probe_is_next() ? probe : Ways{true, relay_for(id, now)};
   if (spare_.spend(ways.relay ? 2 : 1)) poll(id, ways, now);
@@ -214,7 +213,7 @@ void Poller::prompt(Ipv4 address) {
   const auto id = member_at(address);
   if (!id) return;
   const Watched& gate = gates_[index_of(*id)];
-  plan_retry(*id, std::min(gate.retry_at, gate.polled_at() + (gate.unreached ? 0s : rota_.step())));
+  plan_retry(*id, std::min(gate.retry_at, gate.polled_at() + (gate.unreached ? 0s : poll_schedule_.step())));
 }
 
 // A gate that peers have given up gets no SYNs until it answers here. When thousands are lost at once, one balancer's
@@ -222,7 +221,7 @@ void Poller::prompt(Ipv4 address) {
 void Poller::take(const Hints& news) {
   for (const Hints::Hint& hint : news.hints) {
     if (index_of(hint.gate) >= gates_.size() || !gates_[index_of(hint.gate)].address) continue;
-    if (hearsay_.hear(hint)) prompt(gates_[index_of(hint.gate)].address);
+    if (gossip_.hear(hint)) prompt(gates_[index_of(hint.gate)].address);
     note_contact(hint.gate, health_.of(hint.gate));
   }
 }
@@ -270,7 +269,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   gate.unreached = gate.unreached || gate.misses >= misses_until_silent || has_missed_turns;
   if (gate.contact() != health_.of(id).contact) {
     note_contact(id, health_.of(id));
-    hearsay_.see(id, health_.of(id));
+    gossip_.see(id, health_.of(id));
   }
   // A gate's programs outlive its process, so its packets keep to the last way that worked while that way is there.
   const bool relay_is_out = gate.unreached && gate.via && !peers_.can_relay(gate.via, now);
@@ -287,8 +286,8 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   if (++gate.misses == 1) gate.asked_at = now;
   gate.sent.at(gate.serial % gate.sent.size()) = {now, ways.is_probe};
   const Duration wait = gate.misses == 1 ? std::max(gate.patience, retry_interval) : retry_interval;
-  plan_retry(id, now + (gate.unreached ? rota_.step() : wait));
-  gate.rests_until = now + std::max(wait, rota_.step());
+  plan_retry(id, now + (gate.unreached ? poll_schedule_.step() : wait));
+  gate.rests_until = now + std::max(wait, poll_schedule_.step());
 }
 
 // A gate's programs outlive its process, but may never have heard of this balancer. A knock goes with one poll in
@@ -323,22 +322,22 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   const std::optional<Sent> sent = gate.find_sent(answer.serial);
   // A serial that has yet to be used is from a poll by an earlier process, which the gate got late.
   const bool is_news = after(answer.serial, gate.answered) && !after(answer.serial, gate.serial);
-  const bool by_phones_way = !(sent && sent->is_probe);
-  if (by_phones_way) note_way(gate, message.via);
+  const bool by_clients_way = !(sent && sent->is_probe);
+  if (by_clients_way) note_way(gate, message.via);
   paths_.count_answer(*id, answer, gate.direct_misses > ways_in_a_round);
   const GateStatus& status = answer.status;
   // A probe's answer may have overtaken this one.
-  if (by_phones_way && after(answer.serial, gate.reached) && !after(answer.serial, gate.serial)) {
+  if (by_clients_way && after(answer.serial, gate.reached) && !after(answer.serial, gate.serial)) {
     gate.reached = answer.serial;
     note_reached(*id, status, now);
-    if (!message.via) gate.note_round_trip(sent ? now - sent->at : Rota::longest_step);
+    if (!message.via) gate.note_round_trip(sent ? now - sent->at : PollSchedule::longest_step);
     if (!is_news) note_contact(*id, health_.of(*id));
   }
   if (!is_news) return;
   gate.answered = answer.serial;
   gate.said_hello = false;
   // If the poll before it was answered too, the gate is only slow.
-  if (!by_phones_way) gate.probe_answered = gate.reached + 1 != answer.serial;
+  if (!by_clients_way) gate.probe_answered = gate.reached + 1 != answer.serial;
   if (answer.checkup) {
     gate.ailments = answer.checkup->ailments;
     tables_.set_sealing(*id, answer.checkup->sealing);
@@ -348,9 +347,9 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   shares_.note_opened(*id, status.opened, status.answered, now);
   laggards_.note_served(*id, status.served, status.maybe_served);
   laggards_.note_replies(*id, status.doors_that_reply);
-  note_status(*id, status, by_phones_way);
+  note_status(*id, status, by_clients_way);
   if (gate.drain != 0 && gate.drain == status.drain.drain) status.drain.backdate(gate.drain_began, now);
-  const bool came_directly = by_phones_way && !message.via;
+  const bool came_directly = by_clients_way && !message.via;
   if (const auto again_at = paths_.take(*id, answer, came_directly, gate.patience, now)) poll_by(*id, *again_at);
   if (came_directly && answer.arrivals) cuts_.watch(*id, gate.patience, now);
   claims_.take(*id, answer, sent ? std::optional(sent->at) : std::nullopt);
@@ -369,9 +368,9 @@ void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   const auto detoured = [&](Duration rest) {
     return gate.polled_at() + std::chrono::duration_cast<Duration>(rest * detour_stretch);
   };
-  plan_retry(id, about_to_accept ? now + fetch_time : gate.via ? detoured(rota_.step()) : Instant::max());
-  gate.rests_until = gate.via ? detoured(rota_.round()) : gate.polled_at() + rota_.step();
-  gate.proven_until = std::max(gate.rests_until, now + rota_.round()) + proof_grace;
+  plan_retry(id, about_to_accept ? now + fetch_time : gate.via ? detoured(poll_schedule_.step()) : Instant::max());
+  gate.rests_until = gate.via ? detoured(poll_schedule_.round()) : gate.polled_at() + poll_schedule_.step();
+  gate.proven_until = std::max(gate.rests_until, now + poll_schedule_.round()) + proof_grace;
 }
 
 void Poller::note_vouched(Instant time, Instant now) {
@@ -396,7 +395,7 @@ void Poller::note_life(Watched& gate, const GateStatus& status, Instant now) {
   wants_vouch_ = wants_vouch_ || (!is_confirmed(gate) && vouched_at_ >= now - out_of_touch_after);
 }
 
-void Poller::note_status(BackendId id, const GateStatus& status, bool by_phones_way) {
+void Poller::note_status(BackendId id, const GateStatus& status, bool by_clients_way) {
   const Watched& gate = gates_[index_of(id)];
   const uint32_t cap = set_->terms_of(id).max_connections;
   const Condition told{.heard = true,
@@ -406,13 +405,13 @@ void Poller::note_status(BackendId id, const GateStatus& status, bool by_phones_
                        .is_booked = status.is_booked,
                        .is_near_cap = cap != 0 && uint64_t{status.connections} + largest_burst > cap,
                        .ailments = gate.ailments};
-  if (by_phones_way && gate.was_reached) hearsay_.see(id, told);
+  if (by_clients_way && gate.was_reached) gossip_.see(id, told);
   note_contact(id, told);
 }
 
 void Poller::note_contact(BackendId id, Condition condition) {
   condition.contact = gates_[index_of(id)].contact();
-  condition.doubted = hearsay_.is_lost(id);
+  condition.doubted = gossip_.is_lost(id);
   routes_stale_ = routes_stale_ || condition.contact != health_.of(id).contact;
   health_.set(set_->set.backends[index_of(id)], std::move(condition));
 }
@@ -447,7 +446,7 @@ void Poller::excuse_misses() {
   for (uint32_t index = 0; index < gates_.size(); ++index) {
     Watched& gate = gates_[index];
     if (gate.unreached) continue;
-    if (std::exchange(gate.misses, 0) != 0) plan_retry(backend_id(index), gate.polled_at() + rota_.step());
+    if (std::exchange(gate.misses, 0) != 0) plan_retry(backend_id(index), gate.polled_at() + poll_schedule_.step());
     if (!gate.via) gate.direct_misses = 0;
   }
 }

@@ -2,22 +2,22 @@
 
 #include <map>
 
-#include "balancer/floods/budget.hpp"
 #include "balancer/claims/claim_sync.hpp"
-#include "balancer/paths/cut_watch.hpp"
-#include "balancer/health/hearsay.hpp"
+#include "balancer/floods/budget.hpp"
+#include "balancer/floods/syn_throttle.hpp"
+#include "balancer/health/health_gossip.hpp"
 #include "balancer/health/laggards.hpp"
+#include "balancer/health/poll_schedule.hpp"
+#include "balancer/paths/cut_watch.hpp"
 #include "balancer/paths/path_watch.hpp"
 #include "balancer/peers.hpp"
-#include "balancer/health/rota.hpp"
 #include "balancer/placement/shares.hpp"
-#include "balancer/floods/syn_throttle.hpp"
 #include "fleet/channel/channel.hpp"
 
 namespace hover {
 
 // Polls every member's gate. From the answers it keeps the claims, each gate's condition and the way to it, and so the
-// routes in the tables. A gate is polled on its data port, which is where phones' packets go.
+// routes in the tables. A gate is polled on its data port, which is where clients' packets go.
 //
 // Each gate has one turn in each round, whether it answers or not. Whatever trouble adds to that, here or on a peer's
 // hint, draws on one spare budget that is smaller than the turns together. So do
@@ -28,7 +28,7 @@ namespace hover {
 class Poller {
  public:
   Poller(Tables& tables, Channel& channel, ClaimSync& claims, const Peers& peers, HealthBoard& health,
-         ShareKeeper& shares, PathWatch& paths, Rota rota)
+         ShareKeeper& shares, PathWatch& paths, PollSchedule poll_schedule)
       : tables_(tables),
         channel_(channel),
         claims_(claims),
@@ -36,7 +36,7 @@ class Poller {
         health_(health),
         shares_(shares),
         paths_(paths),
-        rota_(rota) {}
+        poll_schedule_(poll_schedule) {}
 
   void follow(SharedSet set, Instant now);
   void take(const Received& message, const PollAnswer& answer, Instant now);
@@ -48,10 +48,10 @@ class Poller {
   // Call it before each tick, unless the balancer is starved of CPU.
   void watch_for_cuts(Duration elapsed, Instant now);
 
-  [[nodiscard]] Hints take_hints() { return hearsay_.take_to_tell(); }
+  [[nodiscard]] Hints take_hints() { return gossip_.take_to_tell(); }
 
   // The longest time between two polls of a healthy gate.
-  [[nodiscard]] Duration interval() const { return rota_.round(); }
+  [[nodiscard]] Duration interval() const { return poll_schedule_.round(); }
 
   // Answers may have been dropped at this host, so the polls that lack one say nothing about their gates.
   void excuse_misses();
@@ -98,7 +98,7 @@ class Poller {
   }
   [[nodiscard]] bool any_silent() const { return any_silent_; }
   [[nodiscard]] size_t members() const { return members_.size(); }
-  // How many answer by no way that phones' packets could take.
+  // How many answer by no way that clients' packets could take.
   [[nodiscard]] size_t unreached() const;
   [[nodiscard]] Losses losses() const;
   // How many times one of those has come back.
@@ -110,7 +110,7 @@ class Poller {
   // Returns false if the id is not a member's.
   bool send(BackendId backend, const Message& message, Aim aim = Aim::arrive);
 
-  // Whether the gate has lately left the set. Its phones may not know, so its claims are kept. It is
+  // Whether the gate has lately left the set. Its clients may not know, so its claims are kept. It is
   // sent no packet and no question, but can still reset an orphan.
   [[nodiscard]] bool has_departed(BackendId id) const { return departed_.contains(id); }
   void tell(BackendId backend, const Orphan& orphan);
@@ -147,7 +147,7 @@ class Poller {
   struct Watched {
     Ipv4 address;            // None unless the id is a member's.
     bool unreached = false;  // It has missed too many polls.
-    bool has_turn = false;   // The rota has passed it since its last poll.
+    bool has_turn = false;   // The poll schedule has passed it since its last poll.
     Instant joined_at = Instant::min();
     Instant proven_until = Instant::min();
     Instant rests_until;
@@ -173,7 +173,7 @@ class Poller {
     bool is_unwatched = false;                 // Likewise.
     std::vector<Ailment> ailments;
     bool said_hello = false;      // And the poll in flight follows that.
-    bool was_reached = false;     // Ever, by the way of phones' packets.
+    bool was_reached = false;     // Ever, by the way of clients' packets.
     bool probe_answered = false;  // Since those misses began.
     uint8_t knocks_in_hand = 0;   // Its programs are taken to run until so many more have been sent.
 
@@ -212,7 +212,7 @@ class Poller {
   void note_reached(BackendId id, const GateStatus& status, Instant now);
   void note_life(Watched& gate, const GateStatus& status, Instant now);
   [[nodiscard]] bool is_confirmed(const Watched& gate) const { return vouched_at_ >= gate.confirmed_after; }
-  void note_status(BackendId id, const GateStatus& status, bool by_phones_way);
+  void note_status(BackendId id, const GateStatus& status, bool by_clients_way);
   void note_contact(BackendId id, Condition condition);
   void note_way(Watched& gate, Ipv4 via);
   void poll_by_any_way(BackendId id, Instant now);
@@ -228,9 +228,9 @@ class Poller {
   ShareKeeper& shares_;
   PathWatch& paths_;
   SureLaggards laggards_{tables_};
-  Rota rota_;
+  PollSchedule poll_schedule_;
   CutWatch cuts_{tables_.paths};
-  Hearsay hearsay_;
+  HealthGossip gossip_;
   SharedSet set_;
   std::vector<Watched> gates_;  // By id.
   // By id: whether it may have a turn or a retry to come. Reading all of 10,000 gates at each tick costs as much as

@@ -66,7 +66,7 @@ void Inquiry::heed_stamp(const TableView& view) {
                            [&](BackendId gate) { consider(view, gate, &Candidate::stamped); });
 }
 
-// Such a gate is told and never asked, so no socket opens this way. A phone sends again, and most fakes do not.
+// Such a gate is told and never asked, so no socket opens this way. A client sends again, and most fakes do not.
 void Inquiry::heed_cookie(const TableView& view, Instant booted_since) {
   for (const BackendId gate : named_) {
     const bool is_gone = poller_->has_departed(gate) || poller_->may_have_booted_since(gate, booted_since);
@@ -189,7 +189,7 @@ bool Inquiry::is_denied(const TableView& view) const {
 bool Inquiry::rests_on_cookie() const { return !gone_.empty() && !unsure_ && !any(&Candidate::has_evidence); }
 
 bool Inquiry::may_be_orphan() const {
-  return expects_reply_ && ((testator_ && !unsure_) || rests_on_cookie() ||
+  return expects_reply_ && ((list_sender_ && !unsure_) || rests_on_cookie() ||
                             any([&](const Candidate& one) { return is_told_of_orphan(one); }));
 }
 

@@ -29,8 +29,9 @@ class Inquiry {
     bool stamped = false;
     bool tracked = false;
 
-    // Whether the evidence is of this very connection, as a grave is, and not just of its 5-tuple or its timestamp.
-    // An entry is too coarse: a device's next connection from the same port and number fits it once in 11,000.
+    // Whether the evidence is of this very connection, as a closed record is, and not just of its 5-tuple or its
+    // timestamp. An entry is too coarse: a device's next connection from the same port and number fits it once in
+    // 11,000.
     [[nodiscard]] bool has_record() const { return stamped && claims; }
     [[nodiscard]] bool has_evidence() const { return claims || stamped || tracked; }
     [[nodiscard]] bool is_only_outlined() const { return outlined && !has_evidence(); }
@@ -52,7 +53,7 @@ class Inquiry {
   // Takes in the gate of a peer's tracking entry.
   void recall(const TableView& view, BackendId gate);
   // The will of one of that gate's ended boots has the 5-tuple. That is a reason to seek a proof, and no part of one.
-  void note_will_of(BackendId gate) { testator_ = gate; }
+  void note_will_of(BackendId gate) { list_sender_ = gate; }
   // Takes in the gate that the echo names. A socket goes on stamping after stamps are turned off.
   void heed_stamp(const TableView& view);
   // Notes a gate that only the cookie names, if its reboot or removal may have cut that handshake short.
@@ -82,7 +83,7 @@ class Inquiry {
   // Of the candidates that are only outlined. Null if there is none.
   [[nodiscard]] const Candidate* heaviest_unasked() const;
 
-  // The question, as it is shown to a gate that may reset its phone.
+  // The question, as it is shown to a gate that may reset its client.
   [[nodiscard]] Orphan orphan() const { return {question_.flow, question_.seq, question_.ack, stamp_}; }
   // Whether every candidate has said no, but for silent ones that only the table or a bucket points to.
   [[nodiscard]] bool is_denied(const TableView& view) const;
@@ -97,7 +98,7 @@ class Inquiry {
   [[nodiscard]] bool expects_reply() const { return expects_reply_; }
   [[nodiscard]] bool ends_handshake() const { return ends_handshake_; }
   [[nodiscard]] bool may_be_orphan() const;
-  [[nodiscard]] std::optional<BackendId> testator() const { return testator_; }
+  [[nodiscard]] std::optional<BackendId> list_sender() const { return list_sender_; }
   [[nodiscard]] bool is_wide() const { return wide_; }
   [[nodiscard]] const Lookup& question() const { return question_; }
   [[nodiscard]] uint32_t echo() const { return echo_; }
@@ -123,7 +124,7 @@ class Inquiry {
   std::optional<BackendId> foreign_to_;  // The backend of the flow's entry, if that is foreign.
   std::optional<BackendId> presumed_;    // The gate that silent_owner() may name.
   std::optional<uint16_t> gathered_;     // The edition of the claims that the candidates are from.
-  std::optional<BackendId> testator_;
+  std::optional<BackendId> list_sender_;
   std::optional<BackendId> spared_;  // A gate that is never a candidate.
   bool has_outlined_ = false;
   bool has_timestamp_ = false;

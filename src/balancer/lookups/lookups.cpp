@@ -20,7 +20,7 @@ constexpr size_t max_orphans_rounds_per_tick = 1'024;
 constexpr Duration longest_gathering = 50ms;
 constexpr Duration longest_idle_tick = 20ms;  // A thread that comes later has no time to spare.
 
-// By then the phone has sent the packet again, and its connection may have ended. Only a pause holds one so long.
+// By then the client has sent the packet again, and its connection may have ended. Only a pause holds one so long.
 constexpr Duration longest_hold = 3s;
 
 // How soon a copy of the same packet may reopen a question that every gate has answered with no.
@@ -105,28 +105,29 @@ Lookups::Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller
       recalls_(recalls_per_second),
       leaps_(leaps_per_second) {}
 
-// Only a phone's first segment matches a cookie, so an earlier segment begins the lookup anew. So does one that finds
+// Only a client's first segment matches a cookie, so an earlier segment begins the lookup anew. So does one that finds
 // the lookup waiting on past its questions.
-void Lookups::hold(Errand errand, const Arrival& arrival, ByteView bytes, Instant now) {
+void Lookups::hold(SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant now) {
   uint64_t key = key_for(arrival);
   auto found = pending_.find(key);
   while (found != pending_.end() && may_be_of_another_connection(found->second.inquiry.question(), arrival.packet))
     found = pending_.find(key = remix(key + 1) >> edition_bits);
   if (found == pending_.end()) {
-    if (const Drop refusal = begin(key, errand, arrival, bytes, now, now); refusal != Drop::none)
+    if (const Drop refusal = begin(key, slow_task, arrival, bytes, now, now); refusal != Drop::none)
       outbox_.drops.count(refusal);
     return;
   }
   Pending& pending = found->second;
-  pending.likely_real = pending.likely_real || errand == Errand::reserved_lookup;
+  pending.likely_real = pending.likely_real || slow_task == SlowTask::reserved_lookup;
   const bool earlier = after(pending.inquiry.question().seq, arrival.packet.seq);
   const bool stalled = pending.rounds >= usual_rounds && !pending.inquiry.all_answered();
-  if ((earlier || stalled) && begin(key, errand, arrival, bytes, now, now) == Drop::none) return;
-  join(pending, errand, arrival, bytes, now);
+  if ((earlier || stalled) && begin(key, slow_task, arrival, bytes, now, now) == Drop::none) return;
+  join(pending, slow_task, arrival, bytes, now);
 }
 
 // Takes over the packets of any lookup with this key, unless it is refused.
-Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteView bytes, Instant came_at, Instant now) {
+Drop Lookups::begin(uint64_t key, SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant came_at,
+                    Instant now) {
   // RSTs count apart, since those of an aborted call can be followed at once by the next call's handshake.
   uint8_t& begun = by_flow_[(arrival.hash.low() + (arrival.packet.has(tcp::rst) ? 1 : 0)) % flow_slots];
   if (begun == lookups_per_flow_per_second) {
@@ -146,10 +147,10 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   inquiry.gather(view_, claims_);
   const bool claimed = inquiry.any(&Candidate::claims);
   const auto is_rival = [&](const Candidate& candidate) { return candidate.claims && !is_silent(candidate.gate); };
-  if (errand == Errand::doubt && claimed && !inquiry.any(is_rival) && !inquiry.ends_handshake()) return Drop::none;
+  if (slow_task == SlowTask::doubt && claimed && !inquiry.any(is_rival) && !inquiry.ends_handshake()) return Drop::none;
 
   // The filter on the packet path passes a few fakes that the claims themselves do not.
-  fresh.likely_real = errand == Errand::reserved_lookup;
+  fresh.likely_real = slow_task == SlowTask::reserved_lookup;
   const bool came_again_early = fresh.likely_real && inquiry.any(&Candidate::outlined);
   fresh.reserved = claimed || came_again_early || inquiry.ends_handshake() || arrival.bounced;
   if (is_of_lost_backend(inquiry)) {
@@ -158,7 +159,7 @@ Drop Lookups::begin(uint64_t key, Errand errand, const Arrival& arrival, ByteVie
   }
   const auto candidates = inquiry.candidates();
   if (!candidates.empty()) fresh.likeliest = std::ranges::max(candidates, {}, &Candidate::has_evidence).gate;
-  if (const Drop refusal = admit(fresh, errand, arrival.to.service); refusal != Drop::none) return refusal;
+  if (const Drop refusal = admit(fresh, slow_task, arrival.to.service); refusal != Drop::none) return refusal;
   if (!is_over_share) ++begun;
   fresh.number = ++started_;
   ++room_of(fresh).lookups;
@@ -193,11 +194,12 @@ bool Lookups::is_denied_orphan(const Inquiry& inquiry) const { return was_open(i
 bool Lookups::refer_to_heirs(Inquiry& inquiry, bool is_proved) {
   Orphan orphan = inquiry.orphan();
   orphan.tracked = is_proved;
-  if (const auto testator = inquiry.testator(); testator && is_proved) obituaries_.refer(*testator, orphan);
+  if (const auto list_sender = inquiry.list_sender(); list_sender && is_proved)
+    death_notices_.refer(*list_sender, orphan);
   bool has_heirs = false;
   for (const Candidate& one : inquiry.candidates()) {
-    if (!one.has_evidence() || !obituaries_.has_heirs(one.gate)) continue;
-    obituaries_.refer(one.gate, orphan);
+    if (!one.has_evidence() || !death_notices_.has_heirs(one.gate)) continue;
+    death_notices_.refer(one.gate, orphan);
     has_heirs = true;
   }
   return has_heirs;
@@ -228,16 +230,16 @@ bool Lookups::set_aside(Pending& pending) {
   return pending.is_orphan = true;
 }
 
-// A packet that fits a grave is not sent there while a silent gate may own it. The grave's gate may still reset its
-// phone, if the packet has the very number at which that connection ended.
-void Lookups::show_to_grave(Inquiry& inquiry) {
+// A packet that fits a closed record is not sent there while a silent gate may own it. The closed record's gate may
+// still reset its client, if the packet has the very number at which that connection ended.
+void Lookups::show_to_closed_record(Inquiry& inquiry) {
   if (!inquiry.expects_reply() || inquiry.is_unsure()) return;
   for (const Candidate& one : inquiry.candidates()) {
     if (one.remnant && proofs_.spend()) poller_.send(one.gate, Query{.unowned = {inquiry.orphan()}});
   }
 }
 
-// The phone's own packets then follow an entry, and need no lookup.
+// The client's own packets then follow an entry, and need no lookup.
 void Lookups::locate(const Arrival& arrival) {
   claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
     if (exact && repeats_.spend()) poller_.send(gate, Query{.locates = {arrival.packet.inbound_flow()}});
@@ -250,7 +252,7 @@ void Lookups::take(BackendId gate, const Located& place) {
   if (!find_tracked(view_, hash, numbers)) track(view_, claims_, hash, Tracked::make(hash, numbers, gate));
 }
 
-Drop Lookups::admit(const Pending& pending, Errand errand, uint32_t service) {
+Drop Lookups::admit(const Pending& pending, SlowTask slow_task, uint32_t service) {
   if (pending.is_orphan) return Drop::none;
   const Room& room = room_of(pending);
   const size_t own = by_gate_[index_of(pending.likeliest)];
@@ -259,14 +261,15 @@ Drop Lookups::admit(const Pending& pending, Errand errand, uint32_t service) {
   // With no room for its packet a lookup still makes the entry for the next copy.
   if (!fits) return Drop::queue_full;
   const bool paid =
-      pending.reserved || errand == Errand::best_effort_lookup || view_.credits(service).best_effort.spend();
+      pending.reserved || slow_task == SlowTask::best_effort_lookup || view_.credits(service).best_effort.spend();
   return paid ? Drop::none : Drop::over_budget;
 }
 
 // A gate that there is evidence for may have refused a stale packet, and own the next. Without one the question stays
 // the earliest segment, which is all that a gate whose claim has yet to come could recognise.
-void Lookups::join(Pending& pending, Errand errand, const Arrival& arrival, ByteView bytes, Instant now) {
-  if (keep(pending, bytes, now) && !pending.latecomer) pending.latecomer = {errand, arrival, pending.held.size() - 1};
+void Lookups::join(Pending& pending, SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant now) {
+  if (keep(pending, bytes, now) && !pending.latecomer)
+    pending.latecomer = {slow_task, arrival, pending.held.size() - 1};
   Inquiry& inquiry = pending.inquiry;
   const auto is_spent = [](const Candidate& candidate) { return candidate.asks == Inquiry::max_asks; };
   if (!inquiry.all_answered() || inquiry.any(is_spent)) return;
@@ -408,7 +411,7 @@ void Lookups::answer_recall(const Received& message, const Lookup& question) {
 
 void Lookups::tick(Duration elapsed, Instant now) {
   for (Budget* budget : {&repeats_, &impatience_, &proofs_, &long_shots_, &recalls_, &leaps_}) budget->earn(elapsed);
-  obituaries_.tick(elapsed, now);
+  death_notices_.tick(elapsed, now);
   knocks_.tick(elapsed);
   if (elapsed < longest_idle_tick) former_ports_.tick();
   if (now >= next_second_) {
@@ -446,7 +449,7 @@ bool Lookups::play_round(Pending& pending) {
   if (inquiry.is_cookie_against_claim() && awaits_peers(pending)) return true;
   if (pending.rounds >= weak_owner_rounds && inquiry.weak_owner()) return false;
   if (inquiry.silent_owner(view_)) return false;
-  if (pending.rounds == rounds_until_long_shot) show_to_grave(inquiry);
+  if (pending.rounds == rounds_until_long_shot) show_to_closed_record(inquiry);
   if (!pending.is_referred && is_denied_orphan(inquiry) && !set_aside(pending)) return false;
   // In a large fleet, about one orphan's packet in a thousand passes for a handshake's until that gate has said no.
   if (!pending.is_referred && inquiry.expects_reply() && inquiry.all_answered() && inquiry.is_denied(view_))
@@ -472,7 +475,7 @@ bool Lookups::waits_on(Pending& pending) {
     refer_to_heirs(inquiry, !inquiry.is_unsure());
     return false;
   }
-  // In a large fleet one fake in 20 matches a claim, and waiting for all their proofs would leave phones no room.
+  // In a large fleet one fake in 20 matches a claim, and waiting for all their proofs would leave clients no room.
   const Room& room = room_of(pending);
   const bool is_crowded = room.lookups > room.most_lookups / 4 || room.bytes > room.most_bytes / 4;
   if (is_crowded && pending.rounds >= usual_rounds && inquiry.all_answered()) return false;
@@ -501,7 +504,7 @@ void Lookups::seek_evidence(Pending& pending) {
   pending.has_asked_peers = true;
   if (!pending.reserved && rooms_[0].lookups > most_unknown_to_recall) return;
   inquiry.heed_cookie(view_, pending.began - reboot_remembered_for);
-  obituaries_.ask_heirs(inquiry.question());
+  death_notices_.ask_heirs(inquiry.question());
   ask_peers(inquiry);
 }
 
@@ -539,17 +542,17 @@ void Lookups::expire(PendingMap::iterator found, Instant now) {
   // A will can hold a connection whose claim never came, or that a flooded gate is unsure of.
   if (!owner && !pending.is_referred && pending.inquiry.expects_reply() && pending.inquiry.all_answered() &&
       !poller_.any_silent())
-    obituaries_.refer_to_all(pending.inquiry.orphan());
+    death_notices_.refer_to_all(pending.inquiry.orphan());
   if (!owner && pending.inquiry.expects_reply() && !pending.inquiry.any(&Candidate::has_evidence)) {
     const Lookup& question = pending.inquiry.question();
     former_ports_.suspect({question.flow, question.seq, question.ack, pending.inquiry.echo()});
   }
   if (owner || pending.inquiry.all_answered() || !pending.latecomer) return finish(found, owner, now);
   const uint64_t key = found->first;
-  const auto [errand, arrival, place] = *pending.latecomer;
+  const auto [slow_task, arrival, place] = *pending.latecomer;
   const std::vector<Held> held = release(found);
-  const bool begun =
-      begin(key, errand, arrival, held[place].bytes, held[place].came_at, now) == Drop::none && pending_.contains(key);
+  const bool begun = begin(key, slow_task, arrival, held[place].bytes, held[place].came_at, now) == Drop::none &&
+                     pending_.contains(key);
   for (size_t i = 0; i < held.size(); ++i) {
     if (!begun || i < place) {
       outbox_.drops.count(Drop::no_owner);

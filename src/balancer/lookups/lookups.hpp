@@ -4,18 +4,18 @@
 
 #include <deque>
 
-#include "balancer/resets/former_ports.hpp"
 #include "balancer/lookups/inquiry.hpp"
-#include "balancer/resets/obituaries.hpp"
-#include "balancer/outbox.hpp"
 #include "balancer/lookups/questions.hpp"
 #include "balancer/lookups/socket_knocks.hpp"
+#include "balancer/outbox.hpp"
+#include "balancer/resets/death_notices.hpp"
+#include "balancer/resets/former_ports.hpp"
 
 namespace hover {
 
 // The second-chance lookup. It holds a packet that has no evidence, asks the gates that might own it, and tracks and
 // forwards to the one that does. This is the only thing that makes tracking entries. If it can prove that none does, it
-// tells the gates that may once have, so that one of them can reset the phone. A packet that may be of a boot
+// tells the gates that may once have, so that one of them can reset the client. A packet that may be of a boot
 // that is over is also shown to that boot's heirs.
 //
 // The likely owners are asked at once. Every further question draws on a budget, so silence cannot multiply them.
@@ -24,14 +24,14 @@ class Lookups {
   Lookups(const TableView& view, const ClaimIndex& claims, Poller& poller, const Peers& peers, Channel& channel,
           Outbox& outbox);
 
-  void hold(Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
+  void hold(SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant now);
   void take(BackendId gate, const LookupAnswer& answer, Instant now);
   void take(BackendId gate, const Located& place);
   // Returns whether the datagram was the answer of a gate's programs.
   bool take_knock(Ipv4 source, ByteView datagram, Instant now);
   [[nodiscard]] std::vector<Datagram> take_knocks() { return knocks_.take_outgoing(); }
   void take(const Recalled& memory, bool is_heirs);
-  void take(Ipv4 heir, const Obituary& obituary, Instant now) { obituaries_.take(heir, obituary, now); }
+  void take(Ipv4 heir, const DeathNotice& death_notice, Instant now) { death_notices_.take(heir, death_notice, now); }
   void answer_recall(const Received& message, const Lookup& question);
   void tick(Duration elapsed, Instant now);
 
@@ -56,7 +56,7 @@ class Lookups {
  private:
   // The first packet that joined a lookup.
   struct Latecomer {
-    Errand errand;
+    SlowTask slow_task;
     Arrival arrival;
     size_t place;  // Among those held.
   };
@@ -79,7 +79,7 @@ class Lookups {
     uint8_t awaits_peers_until = 0;  // A round.
     bool has_asked_peers = false;
     bool reserved = false;
-    bool is_orphan = false;    // Its likely owners are lost or have denied it, so it takes no live phone's room.
+    bool is_orphan = false;    // Its likely owners are lost or have denied it, so it takes no live client's room.
     bool is_referred = false;  // To the heirs of a boot that is over.
     bool likely_real = false;  // The packet path gave one of its packets a reserved lookup.
   };
@@ -100,11 +100,11 @@ class Lookups {
     size_t bytes = 0;
   };
 
-  [[nodiscard]] Drop begin(uint64_t key, Errand errand, const Arrival& arrival, ByteView bytes, Instant came_at,
+  [[nodiscard]] Drop begin(uint64_t key, SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant came_at,
                            Instant now);
   void locate(const Arrival& arrival);
-  [[nodiscard]] Drop admit(const Pending& pending, Errand errand, uint32_t service);
-  void join(Pending& pending, Errand errand, const Arrival& arrival, ByteView bytes, Instant now);
+  [[nodiscard]] Drop admit(const Pending& pending, SlowTask slow_task, uint32_t service);
+  void join(Pending& pending, SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant now);
   bool keep(Pending& pending, ByteView bytes, Instant came_at);
   [[nodiscard]] std::vector<Held> release(PendingMap::iterator found);
   [[nodiscard]] bool may_yet_own(const Inquiry::Candidate& one) const;
@@ -120,7 +120,7 @@ class Lookups {
   [[nodiscard]] bool admit_orphan(Pending& pending);
   bool refer_to_heirs(Inquiry& inquiry, bool is_proved = false);
   [[nodiscard]] bool set_aside(Pending& pending);
-  void show_to_grave(Inquiry& inquiry);
+  void show_to_closed_record(Inquiry& inquiry);
   [[nodiscard]] bool may_prove_orphan(const Inquiry& inquiry) const;
   void widen(Pending& pending);
   void seek_evidence(Pending& pending);
@@ -141,13 +141,13 @@ class Lookups {
   const Peers& peers_;
   Channel& channel_;
   Outbox& outbox_;
-  Obituaries obituaries_{channel_};
+  DeathNotices death_notices_{channel_};
   FormerPorts former_ports_{view_.tables(), claims_, poller_};
   PendingMap pending_;
   Questions questions_{poller_};
   SocketKnocks knocks_{view_.tables(), poller_};
   Instant questions_sent_at_;
-  std::array<std::deque<Timer>, 2> timers_;  // Live phones', orphans'.
+  std::array<std::deque<Timer>, 2> timers_;  // Live clients', orphans'.
   std::vector<Timer> unstarted_timers_;      // A lookup's first round begins when its questions leave.
   std::array<Room, 2> rooms_;                // Best effort, reserved.
   Room orphans_room_{32'768, 8 << 20};

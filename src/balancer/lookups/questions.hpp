@@ -7,7 +7,7 @@ namespace hover {
 // Gathers lookups' questions by gate. A datagram costs both hosts several times what a question in it does.
 class Questions {
  public:
-  // So many fit in one datagram, even with IPv6 phones.
+  // So many fit in one datagram, even with IPv6 clients.
   static constexpr size_t per_datagram = 24;
 
   explicit Questions(Poller& poller) : poller_(poller) {}

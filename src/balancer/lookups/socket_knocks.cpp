@@ -15,11 +15,11 @@ bool SocketKnocks::has_only_programs(BackendId gate) const {
 void SocketKnocks::ask(const Inquiry& inquiry, const Address& service, bool is_reserved, bool is_overdue) {
   const Lookup& question = inquiry.question();
   if (!poller_.any_silent() || question.proof != Proof::seq_and_ack) return;
-  SocketKnock knock{.phone_port = question.flow.phone_port,
+  SocketKnock knock{.client_port = question.flow.client_port,
                     .service_port = question.flow.service_port,
                     .serial = question.serial,
                     .service = service,
-                    .phone = question.flow.phone,
+                    .client = question.flow.client,
                     .seq = question.seq,
                     .ack = question.ack};
   // Returns whether the budget is spent.

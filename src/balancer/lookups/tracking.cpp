@@ -19,7 +19,7 @@ bool is_claimed(const ClaimIndex& claims, Tracked entry) {
   return claimed;
 }
 
-// What lies between the same gate's last entry and this one is no other backend's, and the phone may send it again.
+// What lies between the same gate's last entry and this one is no other backend's, and the client may send it again.
 Tracked with_slack_since(Tracked last, Tracked fresh) {
   const auto low_half = static_cast<uint32_t>(fresh.word);
   const int steps = last && last.backend() == fresh.backend() ? last.seq_steps_to(low_half) : 0;

@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "fleet/messages/path_messages.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/messages/path_messages.hpp"
 
 namespace hover {
 

@@ -21,7 +21,7 @@ constexpr Duration deepest_queue = 5s;
 constexpr Duration memory_of_queues = 1min;
 
 constexpr Duration review_interval = 100ms;
-constexpr Duration hearsay_lifetime = 1500ms;
+constexpr Duration gossip_lifetime = 1500ms;
 
 // Whether a peer that says this would be no better a way to the gate.
 bool is_no_way_to(Ipv4 gate, const SickPaths& paths) {
@@ -161,7 +161,7 @@ void PathWatch::send_probes(BackendId id, uint32_t size, uint32_t copies) {
 
 // A fault that a peer has newly found may be at the gate's end, so it is looked for here too.
 void PathWatch::hear(Ipv4 peer, const SickPaths& paths, Instant now) {
-  const Heard before = std::exchange(heard_[peer], {paths, now + hearsay_lifetime});
+  const Heard before = std::exchange(heard_[peer], {paths, now + gossip_lifetime});
   for (const SickPath& path : paths.listed) {
     if (std::ranges::count(before.paths.listed, path.gate, &SickPath::gate) != 0) continue;
     const auto gate = std::ranges::find(gates_, path.gate, &Watched::address);

@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 
-#include "balancer/paths/answer_meter.hpp"
 #include "balancer/health/health.hpp"
 #include "balancer/outbox.hpp"
+#include "balancer/paths/answer_meter.hpp"
 #include "balancer/paths/path_ledger.hpp"
 #include "balancer/peers.hpp"
 
@@ -13,9 +13,9 @@ namespace hover {
 
 // Measures what reaches each gate, and keeps the PathTable by choose_response().
 //
-// Each poll's answer says how many of the phones' packets have arrived. While none is missing, that is all. A loss
+// Each poll's answer says how many of the clients' packets have arrived. While none is missing, that is all. A loss
 // starts a trial: probes of both sizes go by every path, and the next answer shows which were lost. Trials go on while
-// a fault is held, since the phones' packets then avoid it.
+// a fault is held, since the clients' packets then avoid it.
 //
 // A new fault also puts a few other gates on trial, the witnesses. What most of them lose is lost on this balancer's
 // own link, however many gates there are.
@@ -30,7 +30,7 @@ class PathWatch {
   // The id has become this gate's, or nobody's.
   void reassign(BackendId id, Ipv4 address);
   void note_poll(BackendId id, uint32_t serial);
-  // Something that was sent to the gate has drawn no answer, so it is tried even if no phone's packet goes there.
+  // Something that was sent to the gate has drawn no answer, so it is tried even if no client's packet goes there.
   void suspect(BackendId id) { gates_[index_of(id)].is_suspect = true; }
   // For every answer, even one that another has overtaken. What a cut loses is not held against this balancer's link.
   void count_answer(BackendId id, const PollAnswer& answer, bool is_cut);

@@ -42,7 +42,7 @@ class EarlySyns {
   }
 
  private:
-  static constexpr Duration longest_wait = 750ms;  // It ends before the phone's next try.
+  static constexpr Duration longest_wait = 750ms;  // It ends before the client's next try.
   static constexpr size_t most_waiting = 4'096;
 
   struct Waiting {

@@ -3,8 +3,8 @@
 #include <map>
 #include <optional>
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "packet/balancer/tables.hpp"
 
 namespace hover {

@@ -3,8 +3,8 @@
 #include <atomic>
 #include <bit>
 
-#include "fleet/set/maglev.hpp"
 #include "fleet/records/load_weights.hpp"
+#include "fleet/set/maglev.hpp"
 
 namespace hover {
 namespace {

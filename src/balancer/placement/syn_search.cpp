@@ -41,7 +41,7 @@ std::vector<SynSearch::Held> SynSearch::tick(Duration elapsed, Instant now) {
   for (; !searches_.empty() && searches_.front().ends_at <= now; searches_.pop_front(), ++first_serial_) {
     Search& search = searches_.front();
     if (search.replies_due == 0) continue;
-    // After a pause the replies may still be queued, and the phone has sent the SYN again.
+    // After a pause the replies may still be queued, and the client has sent the SYN again.
     if (now > search.ends_at + time_to_reply) {
       drops_.count(Drop::out_of_order);
     } else {

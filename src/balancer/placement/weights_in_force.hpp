@@ -1,7 +1,7 @@
 #pragma once
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/records/load_weights.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover {
 

@@ -8,11 +8,11 @@ constexpr size_t most_pending = 4'096;
 }  // namespace
 
 // A question's serial is its request's number and its flow's place.
-void Clearing::take(const Received& message, const AskClearance& ask, Instant now) {
+void Clearing::take(const Received& message, const AskResetCheck& ask, Instant now) {
   if (pending_.size() == most_pending) return;
   if (begun_ == 0) begun_ = now.time_since_epoch() / 1us;  // So that no answer to an earlier process fits.
   const uint64_t number = ++begun_;
-  Pending pending{message.from, message.via, {ask.serial}, now + AskClearance::patience};
+  Pending pending{message.from, message.via, {ask.serial}, now + AskResetCheck::patience};
   for (uint32_t place = 0; place < ask.flows.size(); ++place) {
     const auto consider = [&](BackendId gate) {
       const Route route = tables_.route(gate);
@@ -22,7 +22,7 @@ void Clearing::take(const Received& message, const AskClearance& ask, Instant no
         return;
       }
       pending.awaited.emplace_back(gate, place);
-      questions_.add(gate, {.serial = number * AskClearance::max_flows + place, .flow = ask.flows[place]});
+      questions_.add(gate, {.serial = number * AskResetCheck::max_flows + place, .flow = ask.flows[place]});
     };
     const uint32_t hash = hash_flow(tables_.key, ask.flows[place]).high();
     claims_.for_each_claimant(hash, [&](BackendId gate, bool exact) {
@@ -35,8 +35,8 @@ void Clearing::take(const Received& message, const AskClearance& ask, Instant no
 }
 
 void Clearing::take(BackendId gate, const LookupAnswer& answer) {
-  const auto found = pending_.find(answer.serial / AskClearance::max_flows);
-  const uint32_t place = answer.serial % AskClearance::max_flows;
+  const auto found = pending_.find(answer.serial / AskResetCheck::max_flows);
+  const uint32_t place = answer.serial % AskResetCheck::max_flows;
   if (found == pending_.end() || std::erase(found->second.awaited, std::pair(gate, place)) == 0) return;
   Pending& pending = found->second;
   if (answer.is_live() || answer.ownership == Ownership::unsure) pending.answer.in_use |= 1U << place;
@@ -53,7 +53,7 @@ void Clearing::tick(Instant now) {
 
 void Clearing::reply(Pending& pending) {
   for (const auto& [gate, place] : pending.awaited) pending.answer.in_doubt |= 1U << place;
-  channel_.send(pending.heir, Answers{.clearance = pending.answer}, pending.via);
+  channel_.send(pending.heir, Answers{.reset_check = pending.answer}, pending.via);
 }
 
 }  // namespace hover

@@ -6,14 +6,14 @@
 
 namespace hover {
 
-// Tells an heir which of the 5-tuples that it means to reset have a live connection (gate/resets/clearances.hpp).
+// Tells an heir which of the 5-tuples that it means to reset have a live connection (gate/resets/reset_checks.hpp).
 // A claim may be chance, or left from before a reboot, so each claimant is asked.
 class Clearing {
  public:
   Clearing(const Tables& tables, const ClaimIndex& claims, Poller& poller, Channel& channel)
       : tables_(tables), claims_(claims), channel_(channel), questions_(poller) {}
 
-  void take(const Received& message, const AskClearance& ask, Instant now);
+  void take(const Received& message, const AskResetCheck& ask, Instant now);
   void take(BackendId gate, const LookupAnswer& answer);
   void tick(Instant now);
 
@@ -21,7 +21,7 @@ class Clearing {
   struct Pending {
     Ipv4 heir;
     Ipv4 via;
-    Clearance answer;
+    ResetCheck answer;
     Instant until;
     std::vector<std::pair<BackendId, uint32_t>> awaited;  // With the flow's place.
   };

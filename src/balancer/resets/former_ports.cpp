@@ -21,8 +21,8 @@ void FormerPorts::suspect(const Orphan& segment) {
     suspects_.push_back(segment);
 }
 
-// Returns whether the name was there already. With one name to a bucket, two phones that repeat in step would push each
-// other out for ever.
+// Returns whether the name was there already. With one name to a bucket, two clients that repeat in step would push
+// each other out for ever.
 bool FormerPorts::note_seen(FlowHash name) {
   Bucket& bucket = seen_[name.low() % seen_.size()];
   if (std::ranges::find(bucket, name.high()) != bucket.end()) return true;
@@ -42,7 +42,7 @@ void FormerPorts::tick() {
 
 void FormerPorts::try_port(const Orphan& segment, uint16_t port) {
   Flow former = segment.flow;
-  former.phone_port = port;
+  former.client_port = port;
   const FlowHash hash = hash_flow(tables_.key, former);
   if (!Stamp::is_one(segment.timestamp_echo, hash) || former == segment.flow) return;
   const BackendId named = Stamp::read(segment.timestamp_echo, hash).backend;

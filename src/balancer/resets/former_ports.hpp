@@ -6,11 +6,11 @@
 
 namespace hover {
 
-// Has a phone reset whose NAT has forgotten it and given it a new port, as a plain server would.
+// Has a client reset whose NAT has forgotten it and given it a new port, as a plain server would.
 //
-// No gate knows the new 5-tuple, but the phone still echoes the old one's stamp. So this tries every port for one under
-// which the echo names a gate that claims that 5-tuple. If that gate's connection has the segment's numbers too, the
-// segment is from it, and can never be delivered. journal/bugs/nat_forgets_phone.md has the costs.
+// No gate knows the new 5-tuple, but the client still echoes the old one's stamp. So this tries every port for one
+// under which the echo names a gate that claims that 5-tuple. If that gate's connection has the segment's numbers too,
+// the segment is from it, and can never be delivered. journal/bugs/nat_forgets_phone.md has the costs.
 class FormerPorts {
  public:
   FormerPorts(const Tables& tables, const ClaimIndex& claims, Poller& poller)

@@ -38,7 +38,7 @@ constexpr Duration longest_lull = 5 * round_interval;
 // For peers to measure a loss that they all have.
 constexpr Duration patience = 1200ms;
 
-// Each try of a link that is still lossy makes its phones wait again.
+// Each try of a link that is still lossy makes its clients wait again.
 constexpr Duration shortest_absence = 30s;
 constexpr Duration longest_absence = 16 * shortest_absence;
 

@@ -10,7 +10,7 @@ namespace hover {
 
 // Measures whether routers send the service's packets to this balancer, and how many of them are lost on the way.
 //
-// It sends probes to the service's address, and routers hash them onto the balancers as they do a phone's packets. So
+// It sends probes to the service's address, and routers hash them onto the balancers as they do a client's packets. So
 // it first tries many source ports, one probe each, and keeps those that lead back to itself. From these it then sends
 // trains of small and large probes. If part of a train returns, the rest was lost. If none does, the routers may only
 // have rehashed, so that port is forgotten and nothing is counted. journal/router-link.md has the reasons.
@@ -38,7 +38,7 @@ class RouterLink {
 
   void tick(const Circumstances& circumstances, Instant now);
 
-  // The last tick's IP packets, to be sent as replies to phones are.
+  // The last tick's IP packets, to be sent as replies to clients are.
   [[nodiscard]] std::vector<Bytes> take_probes() { return std::exchange(probes_, {}); }
 
   [[nodiscard]] bool is_routed(Instant now) const { return has_session_ || now < heard_until_; }

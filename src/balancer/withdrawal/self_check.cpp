@@ -8,7 +8,7 @@
 namespace hover {
 namespace {
 
-// A balancer cannot count the phones that these faults hurt, so each stands for a fixed loss. By the rule in
+// A balancer cannot count the clients that these faults hurt, so each stands for a fixed loss. By the rule in
 // withdrawal.hpp, 20% lets up to 73% of a fleet leave, 30% up to 76%, and 100% all but one balancer.
 constexpr double some_doors_percent = 20;
 constexpr double shut_port_percent = 30;

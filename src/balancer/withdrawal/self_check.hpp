@@ -7,13 +7,13 @@ namespace hover {
 
 // The worst thing that is wrong with a balancer itself, whichever gate a packet is for.
 struct Handicap {
-  uint8_t loss_percent = 0;  // Of its phones' packets.
+  uint8_t loss_percent = 0;  // Of its clients' packets.
   Duration patience{};       // How long peers may take to find that they have it too.
   std::string text;
   bool is_sampled = false;  // As in Losses.
 };
 
-// Measures a balancer's own host, ports and link. No measurement needs phones' traffic, so none
+// Measures a balancer's own host, ports and link. No measurement needs clients' traffic, so none
 // improves just because the balancer has left ECMP.
 class SelfCheck {
  public:

@@ -9,7 +9,7 @@ namespace hover {
 
 // How one balancer compares with the rest.
 struct Standing {
-  double delivered = 1;  // The share of its phones' packets that it delivers.
+  double delivered = 1;  // The share of its clients' packets that it delivers.
   size_t better = 0;     // Balancers that get traffic and deliver more: see Fitness::does_better_than().
   size_t balancers = 1;  // All that it knows of, with itself.
 };
@@ -27,7 +27,7 @@ struct Standing {
 // balancer leaves only once the rule has held for a while. It returns as soon as the rule does not hold, but a
 // link that keeps turning lossy is taken to be so for a while longer.
 //
-// The phones of a lost gate get nothing through. So for them it also leaves to fewer peers, while those have room.
+// The clients of a lost gate get nothing through. So for them it also leaves to fewer peers, while those have room.
 class Withdrawal {
  public:
   struct Measurements {

@@ -25,8 +25,8 @@ namespace {
 
 // By fields: the compiler would fill the label's padding from any register, even one that holds a pointer.
 HOVER_INLINE void copy_verdict(const Verdict& from, Verdict& to) {
-  const auto [next_hop, label, errand, reason] = from;
-  to = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, errand, reason};
+  const auto [next_hop, label, slow_task, reason] = from;
+  to = {next_hop, {label.backend, label.leg, label.evidence, label.attempt, label.table}, slow_task, reason};
 }
 
 struct Case {
@@ -83,7 +83,7 @@ struct Job {
   Pulse& pulse;
   XdpCounts& counts;
   Frame frame{context};
-  uint32_t packet_at = ethernet_size;  // Where the phone's packet starts.
+  uint32_t packet_at = ethernet_size;  // Where the client's packet starts.
 
   [[nodiscard]] HOVER_INLINE const uint8_t* packet() const { return frame.begin + packet_at; }
 
@@ -161,7 +161,7 @@ HOVER_INLINE bool needs_the_stack(const Job& job, uint32_t tcp_at, uint32_t leng
          hover_is_finished(job.context, job.packet_at + tcp_at, length - tcp_at) == 0;
 }
 
-// Sends the phone's packet to the next hop, by the host's route.
+// Sends the client's packet to the next hop, by the host's route.
 HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash, uint32_t length, bool ipv4) {
   if (job.tables.paths.needs_a_thread(verdict.label.backend, length)) [[unlikely]]
     return XDP_PASS;
@@ -204,7 +204,7 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
     const bool for_the_host = job.packet_at == ethernet_size && !tables.serves(arrival.packet.destination);
     return for_the_host ? XDP_PASS : job.drop(verdict.reason);
   }
-  if (verdict.errand != Errand::none || label.leg != Leg::to_gate) return XDP_PASS;
+  if (verdict.slow_task != SlowTask::none || label.leg != Leg::to_gate) return XDP_PASS;
   const Packet& packet = arrival.packet;
   if (needs_the_stack(job, packet.transport_at, packet.length, packet.destination.is_ipv4())) return XDP_PASS;
   return shed_or_send(job, arrival, verdict);
@@ -337,7 +337,7 @@ HOVER_INLINE void decide(Case& one) {
   } else {
     hover_decide(words);
   }
-  if (one.verdict.errand != Errand::none) hover_hand_over(words);
+  if (one.verdict.slow_task != SlowTask::none) hover_hand_over(words);
 }
 
 // A short way to what balance_frame() would do with a router's usual packet.

@@ -42,7 +42,7 @@ HOVER_INLINE bool relabel(__sk_buff* buffer, auto change) {
   return change_word(buffer, datagram_at + 4, before, load<uint32_t>(bytes + 4));
 }
 
-// Nobody measures the way back, so each of a phone's tries takes another path.
+// Nobody measures the way back, so each of a client's tries takes another path.
 HOVER_STEP(vary_path) {
   constexpr uint64_t turn_us = 200'000;
   constexpr uint32_t ports_at = datagram_at - 8;
@@ -111,7 +111,7 @@ HOVER_STEP(prepare) {
   return rewritten ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
-HOVER_STEP(reply_directly) { return send_to_phone(buffer, *gate.tables, work.in.packet.source, work.in.hash); }
+HOVER_STEP(reply_directly) { return send_to_client(buffer, *gate.tables, work.in.packet.source, work.in.hash); }
 
 HOVER_STEP(reply) {
   count(work.judgement.action == Action::answer ? &GateCounts::answered : &GateCounts::resets);
@@ -173,12 +173,12 @@ HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Splic
 }
 
 HOVER_STEP(tell_process) {
-  if (work.judgement.notice == Notice::Kind::opened) work.in.syn.isn = work.judgement.phone_isn;
+  if (work.judgement.notice == Notice::Kind::opened) work.in.syn.isn = work.judgement.client_isn;
   return notify(work.judgement.notice, work.in.packet.inbound_flow(), work.in.syn), 0;
 }
 
 // Another core may have opened the socket since this one looked. What was read since would then mislead: the cookie is
-// spent, and a socket that is half closed has a grave already.
+// spent, and a socket that is half closed has a closed record already.
 HOVER_STEP(has_opened_since) {
   const Packet& packet = work.in.packet;
   if (work.socket.state != SocketState::none || packet.opens()) return 0;

@@ -1,6 +1,6 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// The gate's programs: packet/gate/tcp/judge.hpp where the balancers' packets come in, and packet/gate/tcp/release.hpp where
-// the server's go out. They need no process.
+// The gate's programs: packet/gate/tcp/judge.hpp where the balancers' packets come in, and packet/gate/tcp/release.hpp
+// where the server's go out. They need no process.
 #include "bpf/gate/inbound.hpp"
 #include "bpf/gate/outbound.hpp"
 #include "bpf/gate/tcp/queue.hpp"
@@ -22,7 +22,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
 }
 
 // On the devices that replies leave by, for when that rule has been removed. One segment with the socket's real clock
-// could make the phone refuse every stamp after it.
+// could make the client refuse every stamp after it.
 extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
   using namespace hover;
   if (buffer->tc_index == homeward) return pass_to_loopback(buffer, 0);
@@ -32,7 +32,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
   return hover_is_too_big_for_guest(buffer) == 1 ? not_ours : let_out(buffer, false);
 }
 
-// What the process writes into the gate's own device: a packet for a phone, a probe, or a datagram that came in
+// What the process writes into the gate's own device: a packet for a client, a probe, or a datagram that came in
 // fragments.
 extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
   using namespace hover;
@@ -80,10 +80,10 @@ extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
       strike_off_if_closed(socket, hash);
     }
     if (const auto* whole = call<bpf_sock*>(BPF_FUNC_sk_fullsock, socket)) question.bound_device = whole->bound_dev_if;
-    if (question.flow.phone_port == 0) question.queue = view_queue(socket);
+    if (question.flow.client_port == 0) question.queue = view_queue(socket);
     call<long>(BPF_FUNC_sk_release, socket);
   }
   question.socket.is_away = question.socket.state == SocketState::none && find_living(hash) != nullptr;
-  if (question.flow.phone_port == 0) question.queue.oldest = hover_find_oldest(buffer, at);
+  if (question.flow.client_port == 0) question.queue.oldest = hover_find_oldest(buffer, at);
   return overwrite(buffer, at, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;
 }

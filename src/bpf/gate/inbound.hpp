@@ -25,7 +25,7 @@ HOVER_STEP(parse_syn) {
 }
 
 HOVER_STEP(judge_syn) {
-  auto* room = only_value<WaitingRoom>(&hover_waiting_1);
+  auto* room = only_value<RetryQueue>(&hover_waiting_1);
   auto* services = only_value<ServiceTable>(&hover_serves_1);
   if (room != nullptr && services != nullptr)
     answer_syn({gate.tables, gate.layout, room, services}, work.socket, work.in, work.now_us / 1000, work.judgement);
@@ -157,7 +157,7 @@ struct ByStep {
 extern "C" [[gnu::noinline]] int hover_owns_knock(__sk_buff* buffer) {
   SocketKnock knock;
   if (!read_bytes(buffer, datagram_at, &knock, sizeof knock)) return 0;
-  bpf_sock* socket = find_socket(buffer, knock.service, {knock.phone, knock.phone_port, knock.service_port});
+  bpf_sock* socket = find_socket(buffer, knock.service, {knock.client, knock.client_port, knock.service_port});
   if (socket == nullptr) return 0;
   SocketView view;
   if (socket->state != BPF_TCP_LISTEN) view_open_socket(socket, view);

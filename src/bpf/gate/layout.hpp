@@ -2,11 +2,11 @@
 // What the gate's programs and their loader agree on, beyond the tables.
 #pragma once
 
+#include "packet/gate/handshake/passed_syns.hpp"
 #include "packet/gate/paths/arrivals.hpp"
 #include "packet/gate/paths/default_way.hpp"
-#include "packet/gate/tcp/examination.hpp"
-#include "packet/gate/handshake/passed_syns.hpp"
 #include "packet/gate/tables.hpp"
+#include "packet/gate/tcp/examination.hpp"
 
 namespace hover {
 

@@ -1,12 +1,12 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// Has packet/gate/tcp/release.hpp stamp a segment of the server's, and sends it to its phone.
+// Has packet/gate/tcp/release.hpp stamp a segment of the server's, and sends it to its client.
 #pragma once
 
 #include "bpf/gate/action.hpp"
 #include "bpf/gate/own_calls/guest_calls.hpp"
-#include "bpf/gate/tcp/probe.hpp"
 #include "bpf/gate/reply.hpp"
 #include "bpf/gate/services.hpp"
+#include "bpf/gate/tcp/probe.hpp"
 #include "packet/gate/paths/too_big.hpp"
 
 namespace hover {
@@ -17,10 +17,10 @@ HOVER_STEP(screen_reset) {
   const auto* local = only_value<GateLocal>(&local_map);
   if (local == nullptr || !local->shares_host.get()) return TC_ACT_OK;
   if (find_living(work.in.hash) != nullptr || recent_splice(work.in.hash) != nullptr) return TC_ACT_OK;
-  const auto is_its = [&](const Grave& grave) __attribute__((always_inline)) {
-    return grave.fits({Proof::quoted_seq, work.in.packet.seq});
+  const auto is_its = [&](const ClosedRecord& closed_record) __attribute__((always_inline)) {
+    return closed_record.fits({Proof::quoted_seq, work.in.packet.seq});
   };
-  return gate.graves(work.in.hash).find(work.in.hash, is_its) != nullptr ? TC_ACT_OK : drop(Drop::no_owner);
+  return gate.closed_records(work.in.hash).find(work.in.hash, is_its) != nullptr ? TC_ACT_OK : drop(Drop::no_owner);
 }
 
 // For the host's answer to a caller that has come round the gate. Returns TC_ACT_REDIRECT for a stray, whose half-open
@@ -31,7 +31,7 @@ HOVER_STEP(screen_syn_ack) {
   return drop(Drop::not_service), TC_ACT_REDIRECT;
 }
 
-// Views the socket that sent a segment, if that is open, and puts both into the phone's numbers.
+// Views the socket that sent a segment, if that is open, and puts both into the client's numbers.
 HOVER_STEP(view_sender) {
   constexpr uint32_t stream = 1;  // The socket by which the kernel answers for others is a raw one.
   bpf_sock* sender = buffer->sk;
@@ -109,7 +109,7 @@ HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& by_default) 
   return is_held(by_default, source_of(buffer));
 }
 
-// For a packet of the process's, which has no IP options. It may reset the phones of any service of the fleet.
+// For a packet of the process's, which has no IP options. It may reset the clients of any service of the fleet.
 HOVER_INLINE bool is_reset(__sk_buff* buffer) {
   const bool ipv4 = buffer->protocol == __builtin_bswap16(ethertype_ipv4);
   uint8_t transport = 0;
@@ -125,7 +125,7 @@ extern "C" [[gnu::noinline]] int hover_is_for_this_host(__sk_buff* buffer) {
   alignas(8) bpf_fib_lookup route{};
   const GateTables* tables = find_tables();
   if (tables == nullptr || tables->router_count != 0 || !detail::read_plain_segment(buffer, reset)) return 0;
-  return find_way_to_phone(buffer, *tables, reset.destination, {}, route) == BPF_FIB_LKUP_RET_NOT_FWDED ? 1 : 0;
+  return find_way_to_client(buffer, *tables, reset.destination, {}, route) == BPF_FIB_LKUP_RET_NOT_FWDED ? 1 : 0;
 }
 
 HOVER_STEP(place_outbound) {
@@ -137,7 +137,7 @@ HOVER_STEP(place_outbound) {
 
 // A step, so that its stack is not added to stamping's: Linux 6.12 gives a chain of calls 512 bytes in all.
 HOVER_STEP(send_outbound) {
-  return send_to_phone(buffer, *gate.tables, routed_as(work.in.packet), work.in.hash, work.longest);
+  return send_to_client(buffer, *gate.tables, routed_as(work.in.packet), work.in.hash, work.longest);
 }
 
 HOVER_INLINE int send_either_way(__sk_buff* buffer, Work& work) {

@@ -45,7 +45,7 @@ HOVER_STEP(choose_relay) {
 }
 
 // The frame holds the bare reply, and `work.in.packet` is that or the packet that it answers. Returns `not_ours` if the
-// reply is to leave directly, and otherwise what send_to_phone() would.
+// reply is to leave directly, and otherwise what send_to_client() would.
 HOVER_STEP(send_by_relay) {
   const Ipv4 relay{static_cast<uint32_t>(choose_relay(buffer, work))};
   if (!relay) return not_ours;

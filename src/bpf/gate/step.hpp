@@ -43,7 +43,7 @@ struct Work {
   SynSender syn_sender;
   uint64_t now_us = 0;
   uint16_t room = 0;          // On the way out, for a packet that is too long.
-  uint16_t segment_size = 0;  // On the way out, that of the phone's full segments.
+  uint16_t segment_size = 0;  // On the way out, that of the client's full segments.
   uint32_t overshoot = 0;     // On the way in, for a segment that starts this far beyond a spliced socket's window.
   uint32_t longest = 0;       // On the way out, the size of the longest packet that a segment will be cut into.
 };
@@ -94,9 +94,9 @@ HOVER_INLINE uint32_t device(uint32_t GateLocal::* which) {
   return local != nullptr ? local->*which : 0;
 }
 
-HOVER_INLINE bool refuses_family_of(const Address& phone) {
+HOVER_INLINE bool refuses_family_of(const Address& client) {
   const auto* local = only_value<GateLocal>(&local_map);
-  return local != nullptr && (phone.is_ipv4() ? local->refuses_ipv4.get() : local->refuses_ipv6.get());
+  return local != nullptr && (client.is_ipv4() ? local->refuses_ipv4.get() : local->refuses_ipv6.get());
 }
 
 HOVER_INLINE void count(uint64_t GateCounts::* what, uint64_t packets = 1) {
@@ -168,13 +168,13 @@ HOVER_INLINE Ipv4 router_for(const GateTables& tables, FlowHash hash) {
 }
 
 // As find_route(), for the frame's bare packet, which goes in UDP to a router if the fleet names any.
-HOVER_INLINE long find_way_to_phone(__sk_buff* buffer, const GateTables& tables, const Address& phone, FlowHash hash,
-                                    bpf_fib_lookup& route) {
+HOVER_INLINE long find_way_to_client(__sk_buff* buffer, const GateTables& tables, const Address& client, FlowHash hash,
+                                     bpf_fib_lookup& route) {
   const bool wraps = tables.router_count != 0;
   route.ipv4_src = __builtin_bswap32(tables.self.value);
   if (!wraps && !read_source(buffer, route)) return BPF_FIB_LKUP_RET_UNREACHABLE;
-  return find_route(buffer, device(&GateLocal::own_device), wraps ? Address::of(router_for(tables, hash)) : phone, hash,
-                    route);
+  return find_route(buffer, device(&GateLocal::own_device), wraps ? Address::of(router_for(tables, hash)) : client,
+                    hash, route);
 }
 
 // Returns 1 or 0. It is a global function, so that the verifier follows its loop only once.
@@ -185,23 +185,23 @@ extern "C" [[gnu::noinline]] int hover_takes_default_route(uint64_t head, uint64
   return local != nullptr && local->default_ways[family % 2].covers({head, tail}, now_ms) ? 1 : 0;
 }
 
-// Null unless the phone takes the default route.
-HOVER_INLINE KnownRoute* shared_route_to(const Address& phone, uint64_t now_ms) {
-  const uint32_t family = phone.is_ipv4() ? 0 : 1;
-  if (hover_takes_default_route(phone.head, phone.tail, family, now_ms) == 0) return nullptr;
+// Null unless the client takes the default route.
+HOVER_INLINE KnownRoute* shared_route_to(const Address& client, uint64_t now_ms) {
+  const uint32_t family = client.is_ipv4() ? 0 : 1;
+  if (hover_takes_default_route(client.head, client.tail, family, now_ms) == 0) return nullptr;
   auto* desk = only_value<Desk>(&desk_map);
   return desk != nullptr ? &desk->default_routes[family] : nullptr;
 }
 
-// As find_way_to_phone(), but the phones that take the default route share its lookup.
-HOVER_INLINE long recall_way_to_phone(__sk_buff* buffer, const GateTables& tables, const Address& phone, FlowHash hash,
-                                      bpf_fib_lookup& route) {
+// As find_way_to_client(), but the clients that take the default route share its lookup.
+HOVER_INLINE long recall_way_to_client(__sk_buff* buffer, const GateTables& tables, const Address& client,
+                                       FlowHash hash, bpf_fib_lookup& route) {
   const uint64_t size = route.tot_len;
   const uint64_t now_ms = tables.router_count == 0 ? call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000 : 0;
-  KnownRoute* known = now_ms != 0 ? shared_route_to(phone, now_ms) : nullptr;
+  KnownRoute* known = now_ms != 0 ? shared_route_to(client, now_ms) : nullptr;
   if (known != nullptr && known->found_at_ms == now_ms && size <= known->longest)
     return route = known->route, BPF_FIB_LKUP_RET_SUCCESS;
-  const long found = find_way_to_phone(buffer, tables, phone, hash, route);
+  const long found = find_way_to_client(buffer, tables, client, hash, route);
   if (known != nullptr && found == BPF_FIB_LKUP_RET_SUCCESS) {
     known->route = route;
     known->longest = size;
@@ -212,13 +212,13 @@ HOVER_INLINE long recall_way_to_phone(__sk_buff* buffer, const GateTables& table
 
 // `size` is that of the bare packet's longest segment, if it may be too long for its route. If it is, this returns the
 // size that would fit, negated.
-HOVER_INLINE int send_to_phone(__sk_buff* buffer, const GateTables& tables, const Address& phone, FlowHash hash,
-                               uint32_t size = 0) {
+HOVER_INLINE int send_to_client(__sk_buff* buffer, const GateTables& tables, const Address& client, FlowHash hash,
+                                uint32_t size = 0) {
   const bool wraps = tables.router_count != 0;
   const uint32_t overhead = wraps ? outer_size : 0;
   alignas(8) bpf_fib_lookup route{};
   route.tot_len = size != 0 ? size + overhead : 0;
-  const long found = recall_way_to_phone(buffer, tables, phone, hash, route);
+  const long found = recall_way_to_client(buffer, tables, client, hash, route);
   if (found == BPF_FIB_LKUP_RET_FRAG_NEEDED && size != 0) return static_cast<int>(overhead) - route.mtu_result;
   if (found != BPF_FIB_LKUP_RET_SUCCESS || (wraps && !wrap(buffer, tables.self, router_for(tables, hash), hash)))
     return drop(Drop::send_failed);

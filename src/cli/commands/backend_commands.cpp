@@ -3,9 +3,9 @@
 #include "cli/backend_wait.hpp"
 #include "cli/views/text_table.hpp"
 #include "cli/views/views.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/set/backend_set.hpp"
 #include "fleet/set/service_settings.hpp"
-#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

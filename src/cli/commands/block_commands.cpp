@@ -2,8 +2,8 @@
 #include <thread>
 
 #include "cli/api_command.hpp"
-#include "cli/views/json_text.hpp"
 #include "cli/prefix_list.hpp"
+#include "cli/views/json_text.hpp"
 #include "cli/views/text_table.hpp"
 #include "control/changes/block_edit.hpp"
 #include "fleet/records/blocks.hpp"

@@ -3,8 +3,8 @@
 #include <iostream>
 
 #include "cli/api_command.hpp"
-#include "fleet/channel/crypto.hpp"
 #include "fleet/base/some_of.hpp"
+#include "fleet/channel/crypto.hpp"
 #include "fleet/messages/traffic.hpp"
 #include "os/http/base64.hpp"
 #include "os/text_file.hpp"

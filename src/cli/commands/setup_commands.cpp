@@ -3,12 +3,12 @@
 
 #include "cli/commands/commands.hpp"
 #include "cli/doctor/doctor.hpp"
-#include "cli/keyring.hpp"
 #include "cli/doctor/rotation_check.hpp"
+#include "cli/keyring.hpp"
 #include "cli/views/text_table.hpp"
 #include "daemon/controller/api/tokens.hpp"
-#include "fleet/set/policy.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/policy.hpp"
 
 namespace hover {
 namespace {

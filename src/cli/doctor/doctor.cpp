@@ -9,29 +9,29 @@
 #include "cli/api_client.hpp"
 #include "cli/doctor/bird.hpp"
 #include "cli/doctor/gate_checks.hpp"
-#include "cli/views/json_text.hpp"
 #include "cli/doctor/path_check.hpp"
 #include "cli/doctor/scrape.hpp"
+#include "cli/views/json_text.hpp"
 #include "cli/views/text_table.hpp"
-#include "daemon/balancer/host/plain_ip.hpp"
 #include "daemon/balancer/engines/xdp_engine.hpp"
+#include "daemon/balancer/host/plain_ip.hpp"
 #include "daemon/config.hpp"
 #include "daemon/controller/api/tokens.hpp"
-#include "fleet/set/door_names.hpp"
-#include "fleet/set/pool_doors.hpp"
 #include "fleet/base/ports.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/door_names.hpp"
+#include "fleet/set/pool_doors.hpp"
 #include "gate/standing.hpp"
 #include "os/capabilities.hpp"
-#include "os/http/certificates.hpp"
 #include "os/fd.hpp"
 #include "os/files.hpp"
+#include "os/http/certificates.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/net/links.hpp"
-#include "os/process.hpp"
-#include "os/text_file.hpp"
-#include "os/sockets/udp.hpp"
 #include "os/net/xdp.hpp"
+#include "os/process.hpp"
+#include "os/sockets/udp.hpp"
+#include "os/text_file.hpp"
 
 namespace hover {
 namespace {
@@ -93,7 +93,7 @@ class Doctor {
 
   void examine_gate() {
     findings_.add("kernel", [&] { return check_gate_host(config_, patient_.address); });
-    findings_.add("filters", [&] { return check_gate_wiring(addresses_); });
+    findings_.add("filters", [&] { return check_gate_host_setup(addresses_); });
     findings_.add("while the gate is down", check_no_way_round_gate);
     check("server", &Doctor::server);
     findings_.add("connection tracking", check_conntrack_room);
@@ -160,7 +160,7 @@ class Doctor {
     } else if (keys_) {
       Channel unused(patient_.address, keys_->control, 0);
       SetExchange exchange(unused, keys_->set);
-      exchange.adopt(load_holdings(read_stored(folder / "backend-set"), keys_->set));
+      exchange.adopt(load_saved_state(read_stored(folder / "backend-set"), keys_->set));
       const InForce held = in_force(exchange.set().get(), config_);
       std::tie(config_.service, config_.mtu) = std::pair(held.opening, held.mtu);
       services_ = held.services;
@@ -245,10 +245,10 @@ class Doctor {
     lost.insert(lost.end(), config_.routers.begin(), config_.routers.end());
     std::erase_if(lost, [&](Ipv4 node) { return route_to(node, patient_.address).has_value(); });
     if (!lost.empty()) throw Error("none to {}. Run: ip route add {} via GATEWAY", some_of(lost), lost.front());
-    if (plain_ip_as("gate") && config_.service.ipv4 && !route_to(any_phone)) {
+    if (plain_ip_as("gate") && config_.service.ipv4 && !route_to(any_client)) {
       throw Error("none to the phones, which a gate answers directly. Run: ip route add default via GATEWAY");
     }
-    if (plain_ip_as("gate") && config_.service.ipv6 && !route_to_ipv6_phones()) {
+    if (plain_ip_as("gate") && config_.service.ipv6 && !route_to_ipv6_clients()) {
       throw Error("none to IPv6 phones, which a gate answers directly. Run: ip -6 route add default via GATEWAY");
     }
     return "to every node in the configuration";
@@ -258,14 +258,14 @@ class Doctor {
   std::string reverse_path() const {
     const long mode = device_setting("rp_filter");
     std::vector<Ipv4> senders = peers_;
-    if (plain_ip_as("balancer") && config_.service.ipv4) senders.push_back(any_phone);
+    if (plain_ip_as("balancer") && config_.service.ipv4) senders.push_back(any_client);
     for (const Ipv4 sender : senders) {
       const std::optional<RouteFacts> back = route_to(sender, patient_.address);
       if (mode == 0 || (back && (mode != 1 || back->local || back->device == device_))) continue;
       throw Error(
           "it drops packets from {} that arrive on {}. Run: sysctl net.ipv4.conf.all.rp_filter=0 "
           "net/ipv4/conf/{}/rp_filter=0",
-          sender == any_phone ? "phones" : to_string(sender), device_, device_);
+          sender == any_client ? "phones" : to_string(sender), device_, device_);
     }
     return mode == 0 ? "off" : "on, and passes the fleet's packets";
   }

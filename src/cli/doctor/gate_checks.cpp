@@ -8,8 +8,8 @@
 #include <set>
 
 #include "daemon/gate/host/preflight.hpp"
-#include "fleet/messages/checkup.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/messages/checkup.hpp"
 #include "os/fd.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/net/traffic_control.hpp"
@@ -56,7 +56,7 @@ void require_capture(const Address& address) {
   if (address.is_ipv4() ? !device_with(ipv4) : !is_own_ipv6(address)) {
     report_missing(fmt::format("this host lacks the address {}", address));
   }
-  const auto route = address.is_ipv4() ? route_to(any_phone, ipv4) : route_to_ipv6_phones(address);
+  const auto route = address.is_ipv4() ? route_to(any_client, ipv4) : route_to_ipv6_clients(address);
   if (!route || route->device != gate_device) {
     report_missing(fmt::format("no rule sends what comes from {} into {}", address, gate_device));
   }
@@ -75,7 +75,7 @@ std::string check_gate_host(const FleetConfig& fleet, Ipv4 address) {
   return "it has what a gate needs";
 }
 
-std::string check_gate_wiring(const std::vector<Address>& addresses) {
+std::string check_gate_host_setup(const std::vector<Address>& addresses) {
   const std::optional<DeviceFacts> own = describe_device(gate_device);
   if (!own) report_missing(fmt::format("there is no device {}", gate_device));
   require_both_filters(gate_device, own->index);

@@ -11,7 +11,7 @@ namespace hover {
 [[nodiscard]] std::string check_gate_host(const FleetConfig& fleet, Ipv4 address);
 
 // The device, filters, addresses and rules that a gate leaves in the kernel.
-[[nodiscard]] std::string check_gate_wiring(const std::vector<Address>& addresses);
+[[nodiscard]] std::string check_gate_host_setup(const std::vector<Address>& addresses);
 
 // That the server's packets go through the gate's filters while no process holds its device.
 [[nodiscard]] std::string check_no_way_round_gate();

@@ -9,9 +9,9 @@
 #include "cli/views/json_text.hpp"
 #include "cli/views/service_views.hpp"
 #include "cli/views/text_table.hpp"
-#include "control/inspect/phone_search.hpp"
-#include "fleet/messages/checkup.hpp"
+#include "control/inspect/client_search.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/messages/checkup.hpp"
 
 namespace hover {
 namespace {
@@ -309,7 +309,7 @@ std::string explain_view(const json::object& explanation) {
   if (flows.empty())
     return text + fmt::format("No {}backend holds a connection of this phone.\n", is_whole ? "" : "other ");
   for (const json::value& flow : flows) text += flow_view(flow);
-  if (flows.size() == PhoneSearch::max_flows)
+  if (flows.size() == ClientSearch::max_flows)
     return text + "The search stops at so many; give the phone's port to find another.\n";
   return text.substr(0, text.size() - 1);
 }

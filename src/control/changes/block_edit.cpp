@@ -5,9 +5,9 @@
 #include <ranges>
 
 #include "control/changes/guards.hpp"
-#include "fleet/records/blocks.hpp"
 #include "fleet/base/some_of.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/records/blocks.hpp"
 
 namespace hover {
 namespace {

@@ -7,12 +7,12 @@
 #include <vector>
 
 #include "control/changes/settings_edit.hpp"
-#include "fleet/set/backend_set.hpp"
-#include "fleet/set/drain.hpp"
 #include "fleet/base/error.hpp"
 #include "fleet/base/prefix.hpp"
-#include "fleet/records/schema.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/records/schema.hpp"
+#include "fleet/set/backend_set.hpp"
+#include "fleet/set/drain.hpp"
 
 namespace hover {
 
@@ -27,7 +27,7 @@ enum class Op : uint8_t {
   stamps,
   restore,  // Joins in a backup or a node's copy, and opens a new epoch.
   finish,   // A controller's own: a leaving backend is empty, or has been silent past its deadline.
-  crashed,  // A controller's own: a host lost connections, so phones may carry its id for a long time.
+  crashed,  // A controller's own: a host lost connections, so clients may carry its id for a long time.
   rekey,    // A controller's own: makes a new version, so that every node gets a signature by the new key.
   settings,
   upgrade,  // Moves the store to the current format.
@@ -111,12 +111,12 @@ struct Change {
       ServiceSettings().drain_deadline_s;  // It adds its own, for a service that has no settings yet.
   // It adds these two to one that can bring addresses in.
   std::vector<Ipv4> nodes;             // The controllers, balancers and routers.
-  uint64_t resting_from = UINT64_MAX;  // Phones may still carry an id that was abandoned at this counter or later.
+  uint64_t resting_from = UINT64_MAX;  // Clients may still carry an id that was abandoned at this counter or later.
   std::vector<Ipv4> holding;           // It adds the members whose gates hold their drains back.
   std::vector<Ipv4> switched_off;      // And those whose drains are spent, and whose gates it does not hear.
 
   bool backup_is_ours = false;  // It names this fleet. One from before 0.5.0 names none.
-  // For a restore in format 1, the controller adds the members that it has seen take phones, with the ids that they
+  // For a restore in format 1, the controller adds the members that it has seen take clients, with the ids that they
   // had.
   std::map<Ipv4, BackendId> ids_in_use;
 

@@ -5,9 +5,9 @@
 #include <bit>
 
 #include "control/store/leavers.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/records/commit.hpp"
 #include "fleet/records/tombstones.hpp"
-#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

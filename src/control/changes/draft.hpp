@@ -1,7 +1,7 @@
 #pragma once
 
-#include "control/commits/archive.hpp"
 #include "control/changes/edit.hpp"
+#include "control/commits/archive.hpp"
 
 namespace hover {
 

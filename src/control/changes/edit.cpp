@@ -8,10 +8,10 @@
 #include "control/changes/last_server.hpp"
 #include "control/changes/service_edit.hpp"
 #include "control/changes/service_guards.hpp"
-#include "fleet/set/drain.hpp"
-#include "fleet/set/maglev.hpp"
 #include "fleet/base/some_of.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/drain.hpp"
+#include "fleet/set/maglev.hpp"
 #include "packet/hash.hpp"
 
 namespace hover {

@@ -1,10 +1,10 @@
 #include "control/changes/last_server.hpp"
 
-#include "control/health/door_watch.hpp"
 #include "control/changes/guards.hpp"
+#include "control/health/door_watch.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/set/in_force.hpp"
 #include "fleet/set/pool_doors.hpp"
-#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {
@@ -87,8 +87,8 @@ class DoorCheck {
         // A gate does not try a door until its pool is named, so one that is well is asked about a new one.
         const HealthSurvey::Entry& entry = entry_of(*backend);
         if (is_new_pool && entry.health == GateHealth::up && !includes(entry.tried, old.door)) {
-          const Sounding door{demand.address, demand.door.port};
-          const auto found = std::ranges::find(entry.sounded, door, &Soundings::Result::door);
+          const ReadinessProbe door{demand.address, demand.door.port};
+          const auto found = std::ranges::find(entry.sounded, door, &ReadinessProbes::Result::door);
           staying.may_improve = staying.may_improve || found == entry.sounded.end();
           if (found != entry.sounded.end() && found->is_ready) return {Serves::yes};
           continue;

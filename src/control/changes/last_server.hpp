@@ -4,7 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/changes/change.hpp"
-#include "control/changes/soundings.hpp"
+#include "control/changes/readiness_probes.hpp"
 #include "control/view.hpp"
 
 namespace hover {
@@ -14,10 +14,10 @@ struct HealthSurvey {
   struct Entry {
     GateHealth health = GateHealth::unknown;
     std::vector<Ailment> ailments;
-    SharedDoors tried;                       // Those that its gate has reported on. None if it lacks its entry.
-    bool is_reached = false;                 // By a balancer, just now.
-    std::vector<Soundings::Result> sounded;  // Since the change came.
-    bool is_on_trial = false;                // As in GateFindings.
+    SharedDoors tried;                             // Those that its gate has reported on. None if it lacks its entry.
+    bool is_reached = false;                       // By a balancer, just now.
+    std::vector<ReadinessProbes::Result> sounded;  // Since the change came.
+    bool is_on_trial = false;                      // As in GateFindings.
   };
 
   std::vector<Door> doors;  // For a set that has no settings yet.

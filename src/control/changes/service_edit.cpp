@@ -4,9 +4,9 @@
 #include <fmt/ranges.h>
 
 #include "control/changes/guards.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/records/view.hpp"
 #include "fleet/set/service_text.hpp"
-#include "fleet/base/text.hpp"
 
 namespace hover {
 namespace {

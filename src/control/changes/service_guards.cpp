@@ -4,9 +4,9 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "control/changes/guards.hpp"
-#include "fleet/set/pool_doors.hpp"
-#include "fleet/records/view.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/records/view.hpp"
+#include "fleet/set/pool_doors.hpp"
 
 namespace hover {
 namespace {

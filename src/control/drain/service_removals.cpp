@@ -25,8 +25,8 @@ std::optional<Change> ServiceRemovals::tick(const SignedSet& set, Instant now) {
   return Change{.op = Op::close_service, .who = "controller", .services = std::move(due)};
 }
 
-std::vector<Recollection::Removal> ServiceRemovals::recollect(Instant now) const {
-  std::vector<Recollection::Removal> removals;
+std::vector<SavedObservations::Removal> ServiceRemovals::recollect(Instant now) const {
+  std::vector<SavedObservations::Removal> removals;
   for (const auto& [key, since] : seen_at_) {
     const auto& [service, serial, stage] = key;
     removals.push_back({service, stage, DrainAge::since(serial, since, now)});
@@ -34,7 +34,7 @@ std::vector<Recollection::Removal> ServiceRemovals::recollect(Instant now) const
   return removals;
 }
 
-void ServiceRemovals::recall(std::span<const Recollection::Removal> removals, Instant at) {
+void ServiceRemovals::recall(std::span<const SavedObservations::Removal> removals, Instant at) {
   for (const auto& [service, stage, age] : removals) age.backdate(seen_at_[{service, age.drain, stage}] = at, at);
 }
 

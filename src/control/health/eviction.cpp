@@ -68,7 +68,7 @@ std::optional<Change> Eviction::tick(const SharedSet& set, const Outlook& outloo
     const Toll& pool = pools[set->terms_of(backend.id).pool];
     Duration& counted = silences_[backend.address].counted;
     if (3 * fleet.lost > fleet.all || (pool.lost == pool.all && pool.all > 1)) counted = {};
-    // One that was drained and then switched off has no phones to tell, and its time starts when it is undrained.
+    // One that was drained and then switched off has no clients to tell, and its time starts when it is undrained.
     if (backend.drain != 0 && has_spent_drain(*set, backend.address)) counted = {};
     if (counted >= allowed) change.targets.push_back({backend.address});
   }

@@ -8,7 +8,7 @@
 namespace hover {
 
 // Removes by force the backends that have been silent for longer than the operator allows. It is off by default, since
-// a partition looks the same as a crash, and its phones would have survived it (journal/wills.md).
+// a partition looks the same as a crash, and its clients would have survived it (journal/wills.md).
 //
 // A backend is silent if neither this controller, nor any balancer, nor an heir hears its gate, or even its programs.
 // Time counts only while this process runs, most balancers report to it, and at most a third of the fleet and of the

@@ -3,12 +3,12 @@
 #include <algorithm>
 
 #include "control/changes/edit.hpp"
+#include "fleet/base/text.hpp"
+#include "fleet/messages/permit.hpp"
 #include "fleet/set/drain.hpp"
 #include "fleet/set/pool_doors.hpp"
 #include "fleet/set/service_settings.hpp"
-#include "fleet/base/text.hpp"
 #include "fleet/upgrade/former_set.hpp"
-#include "fleet/messages/word.hpp"
 
 namespace hover {
 namespace {
@@ -140,23 +140,23 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
   }
   gates_.resize(backends.size());
   members_ = std::ranges::count_if(backends, &Backend::is_member);
-  const Warrants warrants(*set_, fleet_deadline_);
-  const bool has_reopened_door = earlier && !warrants.cover_former_doors_of(*earlier);
+  const PermitScopes permit_scopes(*set_, fleet_deadline_);
+  const bool has_reopened_door = earlier && !permit_scopes.cover_former_doors_of(*earlier);
   for (size_t index = 0; index < backends.size(); ++index) {
     Gate& gate = gates_[index];
-    const Warrant warrant = warrants.of(backends[index]);
+    const PermitScope permit_scope = permit_scopes.of(backends[index]);
     const uint64_t concerns = poll_for(*set_, backends[index]).concerns;
-    const bool has_narrowed =
-        gate.backend.address == backends[index].address && (has_reopened_door || !warrant.covers(gate.warrant));
+    const bool has_narrowed = gate.backend.address == backends[index].address &&
+                              (has_reopened_door || !permit_scope.covers(gate.permit_scope));
     // A version that this controller never saw may have held any order.
     const bool may_have = skipped && (gate.backend != backends[index] || concerns > last_seen);
     if (gate.backend != backends[index]) follow_entry(index, skipped, now);
     follow_doors(gate, now);
-    gate.warrant = warrant;
+    gate.permit_scope = permit_scope;
     if (has_narrowed || may_have) gate.narrowing = {now, concerns};
     if (has_narrowed) gate.narrowed_in = set_->set.counter;
   }
-  apply_recollection();
+  apply_saved_observations();
 }
 
 void GateWatch::follow_entry(size_t index, bool skipped, Instant now) {
@@ -196,7 +196,7 @@ void GateWatch::start_over(size_t index, Ipv4 address) {
   gate.doors.start_over();
 }
 
-void GateWatch::apply_recollection() {
+void GateWatch::apply_saved_observations() {
   const auto [recalled, at] = std::exchange(recalled_, {});
   for (const auto& [address, drain, served] : recalled.gates) {
     Gate* gate = find(address);
@@ -209,16 +209,16 @@ void GateWatch::apply_recollection() {
   }
 }
 
-std::vector<Recollection::Seal> GateWatch::seals() const {
-  std::vector<Recollection::Seal> known;
+std::vector<SavedObservations::Seal> GateWatch::seals() const {
+  std::vector<SavedObservations::Seal> known;
   for (const Gate& gate : gates_) {
     if (set_->copy && gate.sealing != Sealing{}) known.push_back({gate.backend.address, gate.sealing});
   }
   return known;
 }
 
-std::vector<Recollection::Gate> GateWatch::recollect(Instant now) const {
-  std::vector<Recollection::Gate> known;
+std::vector<SavedObservations::Gate> GateWatch::recollect(Instant now) const {
+  std::vector<SavedObservations::Gate> known;
   for (const Gate& gate : gates_) {
     if (!gate.backend.address || is_note(gate.backend) ||
         (!gate.backend.is_member() && now - gate.entry_seen > DoorWatch::expected_for))
@@ -276,7 +276,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
   gate->spared = findings.spared;
   gate->is_on_trial = findings.is_on_trial;
   gate->held_drain = findings.holds_drain ? answer.status.drain.drain : 0;
-  gate->soundings.hear(answer.serial, findings.unready, now);
+  gate->readiness_probes.hear(answer.serial, findings.unready, now);
   if (!gate->well_since || findings.looks < gate->looks_when_well) gate->looks_when_well = findings.looks;
   gate->looks = answer.findings ? std::optional(findings.looks) : std::nullopt;
   if (is_well) gate->well_at = now;
@@ -372,7 +372,7 @@ bool GateWatch::was_narrowed_by(Ipv4 address, uint64_t counter) const {
 // A word answers a question from before the quorum's read, and is good for `word_life` from the asking.
 bool GateWatch::may_be_closing(Ipv4 address, Instant by, Instant now) const {
   const Gate* gate = find(address);
-  if (gate == nullptr || gate->warrant.has_left || !gate->narrowing) return false;
+  if (gate == nullptr || gate->permit_scope.has_left || !gate->narrowing) return false;
   if (now >= std::min(by, gate->narrowing->at) + word_lapse) return false;
   return !gate->status || gate->status->applied < gate->narrowing->concerns;
 }
@@ -409,7 +409,7 @@ void GateWatch::sound(const Change& change) {
     if (!gate.backend.is_member()) continue;
     const std::string& pool =
         moved.try_emplace(gate.backend.address, set_->terms_of(gate.backend.id).pool).first->second;
-    for (const Sounding& door : doors[pool]) gate.soundings.ask(door, gate.polled + 1);
+    for (const ReadinessProbe& door : doors[pool]) gate.readiness_probes.ask(door, gate.polled + 1);
     if (!doors[pool].empty()) hurry(gate.backend.address);
   }
 }
@@ -435,7 +435,7 @@ void GateWatch::poll(Gate& gate, Instant now) {
   poll.serial = ++gate.polled;
   poll.is_controllers = true;
   poll.sealing = gate.sealing;
-  poll.soundings = gate.soundings.asked();
+  poll.readiness_probes = gate.readiness_probes.asked();
   if (index_of(gate.backend.id) < bounds_.size()) poll.bound = bounds_[index_of(gate.backend.id)];
   poll.drain = DrainAge::since(gate.backend.drain, gate.drain_seen, now);
   poll.is_overfull = rebalancer_ != nullptr && rebalancer_->part_of(gate.backend.address, now);
@@ -570,7 +570,7 @@ HealthSurvey GateWatch::survey(Instant since, Instant now) const {
     if (!gate.lacks_its_entry()) entry.tried = gate.tried;
     entry.is_reached = gate.is_reached(now);
     entry.is_on_trial = gate.is_on_trial && !gate.silent();
-    entry.sounded = gate.soundings.heard_since(since);
+    entry.sounded = gate.readiness_probes.heard_since(since);
   }
   return survey;
 }

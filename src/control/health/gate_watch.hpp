@@ -6,14 +6,14 @@
 
 #include <deque>
 
-#include "control/health/boots.hpp"
 #include "control/changes/change.hpp"
-#include "control/health/door_watch.hpp"
 #include "control/changes/last_server.hpp"
+#include "control/drain/permit_scope.hpp"
+#include "control/health/boots.hpp"
+#include "control/health/door_watch.hpp"
 #include "control/news.hpp"
 #include "control/placement/rebalancer.hpp"
-#include "control/recollection.hpp"
-#include "control/drain/warrant.hpp"
+#include "control/saved_observations.hpp"
 #include "fleet/channel/channel.hpp"
 #include "fleet/set/in_force.hpp"
 
@@ -37,10 +37,10 @@ class GateWatch {
   void set_bounds(std::vector<uint32_t> bounds) { bounds_ = std::move(bounds); }
 
   // What an earlier process knew at `at`. It applies to the first set.
-  void recall(Recollection recollection, Instant at) { recalled_ = {std::move(recollection), at}; }
-  [[nodiscard]] std::vector<Recollection::Gate> recollect(Instant now) const;
+  void recall(SavedObservations saved_observations, Instant at) { recalled_ = {std::move(saved_observations), at}; }
+  [[nodiscard]] std::vector<SavedObservations::Gate> recollect(Instant now) const;
   // None while the fleet may go back to 0.5.0, which could not read them.
-  [[nodiscard]] std::vector<Recollection::Seal> seals() const;
+  [[nodiscard]] std::vector<SavedObservations::Seal> seals() const;
 
   // From a balancer that holds the set `counter`.
   void handle(const Reach& reach, uint64_t counter, Instant now);
@@ -55,9 +55,9 @@ class GateWatch {
   [[nodiscard]] std::vector<Ipv4> gates_of(std::string_view service) const;
   // Whether the gate has said that it acts on the version `counter`, or on all of it that concerns it.
   [[nodiscard]] bool has_applied(Ipv4 address, uint64_t counter) const;
-  // Whether the gate's warrant was seen to narrow in the version `counter` or a later one.
+  // Whether the gate's permit scope was seen to narrow in the version `counter` or a later one.
   [[nodiscard]] bool was_narrowed_by(Ipv4 address, uint64_t counter) const;
-  // Whether the gate may still be closing connections on a word that its warrant had ceased to allow by `by`.
+  // Whether the gate may still be closing connections on a word that its permit scope had ceased to allow by `by`.
   [[nodiscard]] bool may_be_closing(Ipv4 address, Instant by, Instant now) const;
   // Whether the backend has left the set, or has booted again since the boot `life`.
   [[nodiscard]] bool is_boot_over(Ipv4 address, uint64_t life, Instant now) const;
@@ -95,13 +95,13 @@ class GateWatch {
   [[nodiscard]] HealthSurvey survey(Instant since, Instant now) const;
   // Whether a gate holds other content under a version of this epoch that the controller has had.
   [[nodiscard]] bool is_forked() const { return is_forked_; }
-  // Of the members whose gates have been seen to accept under this set's entry. Their phones carry those ids.
+  // Of the members whose gates have been seen to accept under this set's entry. Their clients carry those ids.
   [[nodiscard]] std::map<Ipv4, BackendId> ids_in_use() const;
-  // The earliest counter at which an id was abandoned that phones may still carry.
+  // The earliest counter at which an id was abandoned that clients may still carry.
   [[nodiscard]] uint64_t resting_from(Instant now) const;
 
  private:
-  // The last time that a gate's warrant may have narrowed.
+  // The last time that a gate's permit scope may have narrowed.
   struct Narrowing {
     Instant at;
     uint64_t concerns = 0;  // The gate has stopped once it has applied this.
@@ -112,7 +112,7 @@ class GateWatch {
     uint64_t drain_before = 0;  // Of the entry that `backend` replaced, if that is known.
     Instant drain_seen;  // When this controller learnt of `backend.drain`, even 0, or knows that it was asked for.
     Instant entry_seen;  // When it learnt of `backend`.
-    Warrant warrant;
+    PermitScope permit_scope;
     std::optional<Narrowing> narrowing;
     uint64_t narrowed_in = 0;  // The last version in which it certainly did.
     SharedDoors pool_doors;    // Null if no service names its pool.
@@ -133,7 +133,7 @@ class GateWatch {
     Sealing sealing;  // The last that it told of.
     BootWatch boots;
     DoorWatch doors;
-    Soundings soundings;
+    ReadinessProbes readiness_probes;
     uint32_t spared = 0;            // As in GateFindings.
     bool is_on_trial = false;       // Likewise.
     uint64_t held_drain = 0;        // The one of which its findings last said `holds_drain`.
@@ -154,7 +154,7 @@ class GateWatch {
   [[nodiscard]] Gate* find(Ipv4 address);
   [[nodiscard]] const Gate* find(Ipv4 address) const;
   void start_over(size_t index, Ipv4 address);
-  void apply_recollection();
+  void apply_saved_observations();
   void note_version(const Version& version);
   void check_history(Gate& gate, const PollAnswer& answer, Instant now);
   void poll_hurried(Instant now);
@@ -179,7 +179,7 @@ class GateWatch {
   absl::flat_hash_set<Ipv4> blocked_;
   bool reach_is_told_ = false;
   std::vector<uint32_t> bounds_;
-  std::pair<Recollection, Instant> recalled_;
+  std::pair<SavedObservations, Instant> recalled_;
   SharedSet set_;
   absl::btree_map<uint64_t, Digest> contents_;  // Of the latest versions of its epoch, by counter.
   bool is_forked_ = false;

@@ -3,8 +3,8 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "control/health/door_watch.hpp"
-#include "fleet/set/pool_doors.hpp"
 #include "fleet/records/view.hpp"
+#include "fleet/set/pool_doors.hpp"
 
 namespace hover {
 namespace {

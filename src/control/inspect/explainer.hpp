@@ -3,8 +3,8 @@
 #include <map>
 
 #include "control/changes/change.hpp"
-#include "fleet/channel/channel.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/channel/channel.hpp"
 
 namespace hover {
 

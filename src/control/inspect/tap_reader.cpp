@@ -72,7 +72,7 @@ void TapReader::ask(Ipv4 address, Node& node, uint8_t reports, Instant now) {
 std::vector<Ipv4> TapReader::silent_nodes() const {
   std::vector<Ipv4> silent;
   for (const auto& [address, node] : nodes_) {
-    if (node.is_silent() || (node.has_gap && order_.flow.phone)) silent.push_back(address);
+    if (node.is_silent() || (node.has_gap && order_.flow.client)) silent.push_back(address);
   }
   std::ranges::sort(silent, std::less{});
   return silent;

@@ -6,8 +6,8 @@
 
 namespace hover {
 
-// Reads one stream (fleet/messages/tap_messages.hpp) from each of many nodes. It asks at a pace that leaves room for the
-// controller's other messages: about 8 MB a second at most.
+// Reads one stream (fleet/messages/tap_messages.hpp) from each of many nodes. It asks at a pace that leaves room for
+// the controller's other messages: about 8 MB a second at most.
 class TapReader {
  public:
   struct Node {

@@ -10,10 +10,10 @@ namespace {
 using State = RebalanceProgress::State;
 
 // As multiples of a backend's share. Gates close down to the first, and the load is even once none is over the second.
-// The gap lets a rebalance end although some of the phones that it closes come back to the same backends.
+// The gap lets a rebalance end although some of the clients that it closes come back to the same backends.
 constexpr double kept_share = 1.02;
 constexpr double even_share = 1.05;
-constexpr Duration settling_time = 2s;  // For the last phones to dial again.
+constexpr Duration settling_time = 2s;  // For the last clients to dial again.
 
 // It gives a pool up if the excess has not fallen for this long, and for the time that this many closes take.
 constexpr Duration patience = 30s;
@@ -21,13 +21,13 @@ constexpr double patience_in_closes = 300;
 // It does so sooner if it has meanwhile closed as many as the pool holds, and too many for that to be chance.
 constexpr uint64_t closes_beyond_chance = 100;
 
-// A backend that takes no phones has no share to fill, and would not get back those that it closed.
+// A backend that takes no clients has no share to fill, and would not get back those that it closed.
 bool takes_part(const BackendView& one) {
   return one.backend.state == BackendState::active && one.health == GateHealth::up && one.status &&
          one.status->accepting && !one.status->is_counting;
 }
 
-// The pools to which a phone of `pool` may go when it dials again.
+// The pools to which a client of `pool` may go when it dials again.
 std::set<std::string_view> destinations_of(std::string_view pool, const Services& services) {
   std::set<std::string_view> pools;
   for (const ServiceEntry& service : services) {
@@ -88,12 +88,12 @@ RebalanceProgress Rebalancer::renew(const RebalanceRequest& request, std::span<c
     pool.excess = 0;
     const Count& own = counts[name];
     const std::set<std::string_view> destinations = destinations_of(name, services);
-    if (!destinations.contains(name)) continue;  // It would get back none of the phones that it closed.
+    if (!destinations.contains(name)) continue;  // It would get back none of the clients that it closed.
 
     int64_t gained = 0;
     for (const std::string_view destination : destinations) gained += counts[destination].gained;
-    // Phones that it has closed count until they are back in some pool. Otherwise the shares would sink with every
-    // close, and phones that are slow to dial again would all be closed.
+    // Clients that it has closed count until they are back in some pool. Otherwise the shares would sink with every
+    // close, and clients that are slow to dial again would all be closed.
     pool.total = own.open + std::clamp(-std::max(gained, own.gained), int64_t{0}, static_cast<int64_t>(pool.closed));
     if (has_lapsed) pool.best = {};
     if (own.is_in_doubt) run_.unsettled_at = now;

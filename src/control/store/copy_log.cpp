@@ -21,7 +21,7 @@ SavedCopy read_copy(ByteView file, const ControlKey& key) {
     // There is a gap if an old copy was put back while the controller ran.
     if (entry->pending && !entry->pending->is_origin() && entry->pending->follows != saved.copy.committed.id) break;
 
-    if (entry->charter) saved.charter = std::move(*entry->charter);
+    if (entry->term_record) saved.term_record = std::move(*entry->term_record);
     if (entry->snapshot) saved.copy = std::move(*entry->snapshot);
     if (entry->pending) saved.copy.pending = std::move(entry->pending);
     if (entry->commits) commit_pending(saved.copy);

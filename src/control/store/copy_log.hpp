@@ -23,7 +23,7 @@ template <typename T>
 }
 
 struct SavedCopy {
-  Charter charter;
+  TermRecord term_record;
   Copy copy;
   bool sure = false;     // It is known not to be an old copy. No file can show that by itself.
   bool damaged = false;  // The file went on beyond its last sound entry.
@@ -31,13 +31,13 @@ struct SavedCopy {
 };
 
 struct CopyEntry {
-  std::optional<Charter> charter;
+  std::optional<TermRecord> term_record;
   std::optional<Copy> snapshot;
   std::optional<Record> pending;
   bool commits = false;  // The pending record is committed.
 
   static void fields(auto& self, auto& field) {
-    field(1, self.charter);
+    field(1, self.term_record);
     field(2, self.snapshot);
     field(3, self.pending);
     field(4, self.commits);

@@ -16,14 +16,14 @@ bool keeps_a_vote(const std::vector<Ipv4>& controllers, const std::vector<Ipv4>&
 
 Leavers::Leavers(const Promise& last, std::vector<Ipv4> controllers, bool gives_up)
     : controllers_(std::move(controllers)),
-      listed_in_(last.charter.term),
+      listed_in_(last.term_record.term),
       gives_up_(gives_up),
       lacks_list_(!last.held.has_data()) {
-  const Charter& charter = last.charter;
-  learn(charter.listed.empty() ? charter.members : charter.listed, charter.controllers);
-  if (last.held.term == charter.term) return;
+  const TermRecord& term_record = last.term_record;
+  learn(term_record.listed.empty() ? term_record.members : term_record.listed, term_record.controllers);
+  if (last.held.term == term_record.term) return;
   // A restart before the origin has lost the copies that were handed over.
-  for (const Ipv4 leaver : charter.leavers) await(leaver);
+  for (const Ipv4 leaver : term_record.leavers) await(leaver);
 }
 
 void Leavers::learn(const std::vector<Ipv4>& old_list, size_t old_size) {
@@ -49,7 +49,7 @@ void Leavers::recall(const std::vector<Ipv4>& old_list) {
 }
 
 void Leavers::hear_from_peer(const Promise& theirs) {
-  const Charter& later = theirs.charter;
+  const TermRecord& later = theirs.term_record;
   if (later.term <= listed_in_ || theirs.held.term != later.term || !theirs.held.has_data()) return;
   for (Awaited& leaver : awaited_) {
     if (!later.listed.empty() && std::ranges::count(later.listed, leaver.address) == 0) leaver.has_gone = true;

@@ -15,7 +15,7 @@ constexpr size_t most_unjoined = size_t{32} << 20;
 LocalCopy::LocalCopy(SavedCopy saved, const ControlKey& key, Contents& contents)
     : key_(key),
       contents_(contents),
-      latest_{std::move(saved.charter), saved.copy.held(), saved.sure},
+      latest_{std::move(saved.term_record), saved.copy.held(), saved.sure},
       synced_(latest_),
       committed_(saved.copy.committed),
       pending_(std::move(saved.copy.pending)),
@@ -34,14 +34,14 @@ void LocalCopy::show() {
 
 Copy LocalCopy::snapshot() const { return {committed_, unshown_ ? *unshown_ : CopyParts{contents_.whole()}, pending_}; }
 
-void LocalCopy::enter(Charter charter) {
-  append_entry(unwritten_, {.charter = charter}, key_);
+void LocalCopy::enter(TermRecord term_record) {
+  append_entry(unwritten_, {.term_record = term_record}, key_);
   urgent_ = true;
-  latest_.charter = std::move(charter);
+  latest_.term_record = std::move(term_record);
 }
 
 void LocalCopy::doubt() {
-  if (std::exchange(latest_.sure, false)) enter(latest_.charter);
+  if (std::exchange(latest_.sure, false)) enter(latest_.term_record);
 }
 
 void LocalCopy::hold(Record record) {
@@ -76,7 +76,7 @@ std::optional<DiskWrite> LocalCopy::poll_write(Instant now) {
   write.replaces = write.bytes.size() >= room_;
   if (write.replaces) {
     write.bytes.clear();
-    append_entry(write.bytes, {.charter = latest_.charter, .snapshot = snapshot()}, key_);
+    append_entry(write.bytes, {.term_record = latest_.term_record, .snapshot = snapshot()}, key_);
     room_ = std::max(write.bytes.size(), least_room);  // So snapshots at most double what is written.
   } else {
     room_ -= write.bytes.size();

@@ -11,7 +11,7 @@ class LocalCopy {
  public:
   LocalCopy(SavedCopy saved, const ControlKey& key, Contents& contents);
 
-  void enter(Charter charter);
+  void enter(TermRecord term_record);
   // An edit must follow committed(). An origin replaces any pending record, and makes the copy sure.
   void hold(Record record);
   void commit(bool mine);

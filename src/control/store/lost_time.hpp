@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover::replication {
 

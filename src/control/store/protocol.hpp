@@ -22,7 +22,7 @@ struct Term {
 };
 
 // A cluster's members, which never change.
-struct Charter {
+struct TermRecord {
   Term term;
   std::vector<Ipv4> members;
   // Only these runs of the controllers may enter it. So one that has lost its disk cannot return to a term that it
@@ -100,12 +100,12 @@ struct Copy {
 
 // What a controller has synced to its disk, and so may tell the others.
 struct Promise {
-  Charter charter;  // It takes no more records of any earlier term.
+  TermRecord term_record;  // It takes no more records of any earlier term.
   Position held;
   bool sure = false;  // It has forgotten nothing that it ever told them.
 
   static void fields(auto& self, auto& field) {
-    field(1, self.charter);
+    field(1, self.term_record);
     field(2, self.held);
     field(3, self.sure);
   }

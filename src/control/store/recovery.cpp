@@ -13,7 +13,7 @@ constexpr Duration time_per_mib = 500ms;
 
 bool is_sure(const Report& report) { return report.promise.sure; }
 bool has_data(const Report& report) { return report.promise.held.has_data(); }
-const Term& term_of(const Report& report) { return report.promise.charter.term; }
+const Term& term_of(const Report& report) { return report.promise.term_record.term; }
 
 bool is_majority(const Reports& reports, const auto& counts) {
   return static_cast<size_t>(std::ranges::count_if(reports, counts)) >= majority_of(reports.front().controllers.size());
@@ -72,17 +72,17 @@ Record make_origin(Reports reports, const Contents& contents, uint64_t id) {
   return origin;
 }
 
-std::optional<Charter> Founder::choose(const Reports& reports, const Charter& entered, Prospect prospect,
-                                       uint64_t token, Instant now) {
+std::optional<TermRecord> Founder::choose(const Reports& reports, const TermRecord& entered, Prospect prospect,
+                                          uint64_t token, Instant now) {
   const Report& self = reports.front();
-  const Charter& latest = std::ranges::max_element(reports, {}, term_of)->promise.charter;
+  const TermRecord& latest = std::ranges::max_element(reports, {}, term_of)->promise.term_record;
   const Term& term = entered.term;
   // Such a controller can never take part in this term, so there will be another founding anyway.
   const auto is_outside = [&](const Report& one) {
     const bool invited = term_of(one) <= term && std::ranges::count(entered.runs, one.run) > 0;
     return !invited && (term_of(one) != term || !is_sure(one));
   };
-  std::optional<Charter> chosen;
+  std::optional<TermRecord> chosen;
   if (latest.term > term && std::ranges::count(latest.runs, self.run) > 0) {
     chosen = latest;
   } else if (prospect == Prospect::serving) {

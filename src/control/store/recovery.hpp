@@ -1,7 +1,8 @@
 // The one recovery, which serves the first start, a reboot, a lost disk and a broken etcd alike:
 //
-// 1. A controller that is in no working cluster draws a charter for all that it hears, if they are enough.
-// 2. Each of them that sees the charter syncs it to disk. That fences the old cluster, which needs a majority's disks.
+// 1. A controller that is in no working cluster draws a term record for all that it hears, if they are enough.
+// 2. Each of them that sees the term record syncs it to disk. That fences the old cluster, which needs a majority's
+// disks.
 // 3. Each starts an empty etcd. In turn they fetch the others' copies and propose their join as the first record.
 #pragma once
 
@@ -40,9 +41,9 @@ enum class Prospect : uint8_t {
 // Decides when to found a cluster. Any time would be safe, but each founding pauses changes.
 class Founder {
  public:
-  // The charter to enter now, if any: another's, or a new one with `token`.
-  [[nodiscard]] std::optional<Charter> choose(const Reports& reports, const Charter& entered, Prospect prospect,
-                                              uint64_t token, Instant now);
+  // The term record to enter now, if any: another's, or a new one with `token`.
+  [[nodiscard]] std::optional<TermRecord> choose(const Reports& reports, const TermRecord& entered, Prospect prospect,
+                                                 uint64_t token, Instant now);
 
  private:
   [[nodiscard]] bool is_due(const Reports& reports, bool hopeless, Instant now);

@@ -21,7 +21,7 @@ constexpr size_t trim_bytes = size_t{1} << 20;
 
 // A majority of another number of controllers need not overlap with a majority of these.
 SavedCopy fit_to(size_t controllers, SavedCopy saved) {
-  saved.sure = saved.sure && saved.charter.controllers == controllers;
+  saved.sure = saved.sure && saved.term_record.controllers == controllers;
   return saved;
 }
 
@@ -36,12 +36,12 @@ Replica::Replica(Options options, SavedCopy saved, Contents& contents)
       peers_{{.address = options_.address}},
       clocks_(options_.address, options_.controllers.size()),
       leavers_(copy_.latest(), options_.controllers, options_.bootstrap),
-      seated_(copy_.latest().sure && std::ranges::count(copy_.latest().charter.members, options_.address) > 0) {
+      seated_(copy_.latest().sure && std::ranges::count(copy_.latest().term_record.members, options_.address) > 0) {
   std::ranges::sort(options_.controllers, std::less{});
   for (const Ipv4 address : options_.controllers) {
     if (address != options_.address) peers_.push_back({.address = address});
   }
-  if (seated_) launch_ = {copy_.latest().charter, true};
+  if (seated_) launch_ = {copy_.latest().term_record, true};
 }
 
 bool Replica::can_propose() const { return serving_ && seated_ && !proposal_ && !copy_.has_pending(); }
@@ -150,7 +150,7 @@ void Replica::take(ByteView bytes) {
   proposal_.reset();
   untrimmed_bytes_ += bytes.size();
   for (Peer& peer : peers_) peer.gathered.reset();
-  if (leavers_.addresses() == copy_.latest().charter.leavers) leavers_.forget();
+  if (leavers_.addresses() == copy_.latest().term_record.leavers) leavers_.forget();
 }
 
 // Commits and reads, by the word of a majority.
@@ -161,7 +161,7 @@ void Replica::handle_written(bool synced, Instant now) {
 }
 
 void Replica::note_claim(Peer& peer, const Promise& promise, Instant at) {
-  if (!promise.sure || promise.charter.term != term()) return;
+  if (!promise.sure || promise.term_record.term != term()) return;
   const uint64_t sequence = promise.held.sequence_in(term());
   behind_ = behind_ || sequence > held().sequence_in(term());
   // An earlier claim is kept until it is met, or a stream of changes could put off a read for ever.
@@ -233,7 +233,7 @@ std::optional<Replica::Launch> Replica::next_launch(Instant now) {
     return std::nullopt;
   tried_at_ = now;
   trial_ = {.token = random_()};
-  return Launch{.charter = {*trial_, {options_.address}}, .is_trial = true};
+  return Launch{.term_record = {*trial_, {options_.address}}, .is_trial = true};
 }
 
 void Replica::end_trial() {
@@ -246,17 +246,18 @@ void Replica::consider_founding(Instant now) {
   if (peers_.size() == 1 && is_blank() && !options_.bootstrap && now < started_at_.value_or(now) + listening_time)
     return;
   // A copy that was handed over late needs an origin of its own.
-  if (!leavers_.last_reports().empty() && copy_.latest().charter.leavers != leavers_.addresses()) seated_ = false;
+  if (!leavers_.last_reports().empty() && copy_.latest().term_record.leavers != leavers_.addresses()) seated_ = false;
   Prospect prospect = unfit_ ? Prospect::unfit : Prospect::hopeless;
   if (seated_) prospect = has_quorum(now) ? Prospect::serving : Prospect::stalled;
   Reports heard = reports(now);
   heard.front().unix_ms = unix_ms(now);
-  std::optional<Charter> charter = founder_.choose(heard, copy_.latest().charter, prospect, random_() | 1, now);
-  if (!charter) return;
-  charter->listed = options_.controllers;
-  charter->leavers = leavers_.addresses();
-  launch_ = {*charter};
-  copy_.enter(std::move(*charter));
+  std::optional<TermRecord> term_record =
+      founder_.choose(heard, copy_.latest().term_record, prospect, random_() | 1, now);
+  if (!term_record) return;
+  term_record->listed = options_.controllers;
+  term_record->leavers = leavers_.addresses();
+  launch_ = {*term_record};
+  copy_.enter(std::move(*term_record));
   seated_ = true;
   end_trial();
   proposal_.reset();
@@ -276,7 +277,7 @@ bool Replica::is_turn_to_propose(Instant now) const {
   if (!lacks_origin()) return false;
   const Reports heard = reports(now);
   const auto goes_before = [&](const Report& one) {
-    return std::ranges::count(copy_.latest().charter.runs, one.run) > 0 &&
+    return std::ranges::count(copy_.latest().term_record.runs, one.run) > 0 &&
            std::tie(one.promise.held, one.address) > std::tie(heard[0].promise.held, heard[0].address);
   };
   return now >= entered_at_ + moving_time(heard) * std::ranges::count_if(heard, goes_before);
@@ -287,9 +288,9 @@ void Replica::propose_origin(Instant now) {
   if (!gathering_since_) gathering_since_ = now;
   const bool patient = now < *gathering_since_ + gathering_patience;
   const auto is_awaited = [&](const Peer& peer) {
-    const bool entered = peer.report && peer.report->promise.charter.term == term();
+    const bool entered = peer.report && peer.report->promise.term_record.term == term();
     return !peer.gathered &&
-           (entered || (patient && std::ranges::count(copy_.latest().charter.members, peer.address) > 0));
+           (entered || (patient && std::ranges::count(copy_.latest().term_record.members, peer.address) > 0));
   };
   if (std::ranges::any_of(others(), is_awaited)) return;
 
@@ -334,7 +335,7 @@ Reports Replica::reports(Instant now) const {
 void Replica::ask_peers(Work& work, Instant now) {
   const Duration interval = serving_ && !copy_.has_pending() ? refresh_interval : ask_pause;
   for (Peer& peer : others()) {
-    const Question question{copy_.synced().charter.term, held(), !peer.gathered && is_turn_to_propose(now)};
+    const Question question{copy_.synced().term_record.term, held(), !peer.gathered && is_turn_to_propose(now)};
     const bool urgent = question != peer.question || peer.asked_at < confirm_from_;
     const Duration pause = !urgent ? interval : peer.report ? Duration{} : ask_pause;
     if (peer.asking || now < peer.asked_at + pause) continue;
@@ -370,7 +371,7 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
     report->promise.sure = false;
 
   std::optional<Copy> copy = std::exchange(report->copy, std::nullopt);
-  if (lacks_origin() && report->promise.charter.term == term() && (copy || held().covers(report->promise.held))) {
+  if (lacks_origin() && report->promise.term_record.term == term() && (copy || held().covers(report->promise.held))) {
     peer.gathered = report;
     peer.gathered->copy = std::move(copy);
   }
@@ -383,7 +384,7 @@ void Replica::handle_report(Ipv4 from, std::optional<Report> report, Instant now
 }
 
 void Replica::handle_question(uint64_t ticket, const Question& question, Instant now) {
-  if (question.term > term()) confirm(now);  // The asker's own report will have the charter.
+  if (question.term > term()) confirm(now);  // The asker's own report will have the term record.
   behind_ = behind_ || question.held.sequence_in(term()) > held().sequence_in(term());
   asked_.push_back({ticket, question, asked_.size() < max_asked ? now + answer_patience : now});
 }
@@ -393,13 +394,13 @@ void Replica::answer_peers(Work& work, Instant now) {
   const Promise& synced = copy_.synced();
   std::erase_if(asked_, [&](const Asked& asked) {
     const auto& [their_term, their_held, wants_copy] = asked.question;
-    const bool lags = std::pair(synced.charter.term, synced.held.sequence_in(their_term)) <
+    const bool lags = std::pair(synced.term_record.term, synced.held.sequence_in(their_term)) <
                       std::pair(their_term, their_held.sequence_in(their_term));
     if (lags && now < asked.deadline) return false;
     Report answer = report(now);
     answer.promise.sure = synced.sure && copy_.latest().sure;
     for (const Ipv4 controller : options_.controllers) answer.reckoned_ms.push_back(lost_time_.reckon(controller, now));
-    const bool is_news = their_term == synced.charter.term && !their_held.covers(synced.held);
+    const bool is_news = their_term == synced.term_record.term && !their_held.covers(synced.held);
     if (wants_copy && (is_news || is_dropped())) answer.copy = copy_.snapshot();
     work.answers.emplace_back(asked.ticket, std::move(answer));
     return true;

@@ -30,7 +30,7 @@ class Replica {
   };
 
   struct Launch {
-    Charter charter;
+    TermRecord term_record;
     bool resumes = false;     // On the files that etcd has. Otherwise on none.
     bool is_trial = false;    // Alone and on files of its own, only to see whether etcd runs.
     bool is_refused = false;  // It would clash with the others' etcd. End any that runs, and report an exit.
@@ -111,9 +111,9 @@ class Replica {
     Instant deadline;
   };
 
-  [[nodiscard]] const Term& term() const { return copy_.latest().charter.term; }
+  [[nodiscard]] const Term& term() const { return copy_.latest().term_record.term; }
   [[nodiscard]] const Position& held() const { return copy_.latest().held; }
-  [[nodiscard]] bool is_member() const { return seated_ && copy_.synced().charter.term == term(); }
+  [[nodiscard]] bool is_member() const { return seated_ && copy_.synced().term_record.term == term(); }
   [[nodiscard]] bool lacks_origin() const { return is_member() && held().term != term() && !proposal_; }
   [[nodiscard]] bool is_dropped() const { return std::ranges::any_of(peers_, &Peer::omits_us); }
   [[nodiscard]] std::span<Peer> others() { return std::span(peers_).subspan(1); }

@@ -81,7 +81,7 @@ class Merger {
     }
   }
 
-  // Each keeps its id if it can, since its phones carry that. Former members come too while there is room, since their
+  // Each keeps its id if it can, since its clients carry that. Former members come too while there is room, since their
   // dates keep older backups from bringing them back.
   void admit_others() {
     const Entries known = entries_of(base_.roster.set);

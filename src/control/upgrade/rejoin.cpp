@@ -27,14 +27,14 @@ bool is_majority(const Reports& reports, const auto& counts) {
 }
 
 const Founding& latest_cluster(const Reports& reports) {
-  return std::ranges::max_element(reports, {}, [](const DiskReport& one) { return one.charter.cluster; })
-      ->charter.cluster;
+  return std::ranges::max_element(reports, {}, [](const DiskReport& one) { return one.term_record.cluster; })
+      ->term_record.cluster;
 }
 
 }  // namespace
 
 Start choose_start(const DiskReport& self, const Founding& cluster, EtcdSeat seat, Duration waited) {
-  if (seat == EtcdSeat::unused && (self.member.disk == Disk::empty || self.charter.cluster != cluster))
+  if (seat == EtcdSeat::unused && (self.member.disk == Disk::empty || self.term_record.cluster != cluster))
     return Start::follow;
   const bool seated = seat == EtcdSeat::mine || (seat == EtcdSeat::unused && waited < quorum_patience);
   return seated && is_proven(self) && !self.member.failing ? Start::resume : Start::rejoin;
@@ -45,8 +45,8 @@ Start choose_start(const Reports& reports, Duration waited) {
   const Start as_it_is = is_proven(self) ? Start::resume : Start::wait;
   if (!may_found(reports)) return as_it_is;
 
-  const std::optional<Charter> open = open_charter(reports);
-  if (open && open->cluster > self.charter.cluster) return Start::follow;
+  const std::optional<TermRecord> open = open_term_record(reports);
+  if (open && open->cluster > self.term_record.cluster) return Start::follow;
   const bool hopeful = open || is_majority(reports, is_proven);
   const auto turn = std::ranges::count_if(reports, [&](const DiskReport& other) {
     return is_listed(self, other) && other.member.address < self.member.address;
@@ -61,7 +61,7 @@ bool may_found(const Reports& reports) {
   const auto objects = [&](const DiskReport& one) { return one.in_quorum || one.controllers != self.controllers; };
   if (std::ranges::any_of(reports, objects)) return false;
   const auto vouches = [&](const DiskReport& one) {
-    return is_proven(one) && one.charter.cluster.line == self.charter.cluster.line;
+    return is_proven(one) && one.term_record.cluster.line == self.term_record.cluster.line;
   };
   const auto asks = [](const DiskReport& one) { return one.member.bootstrap; };
   return all_heard(reports) || (vouches(self) && is_majority(reports, vouches)) ||
@@ -99,7 +99,7 @@ const DiskReport& best_disk(const Reports& reports) {
   });
 }
 
-Charter draw_charter(const Reports& reports, uint64_t token) {
+TermRecord draw_term_record(const Reports& reports, uint64_t token) {
   const DiskReport& best = best_disk(reports);
   const uint64_t generation = latest_cluster(reports).generation + 1;
   if (!has_data(best)) return {.cluster = {generation + (all_heard(reports) ? 0 : blind_generations), token, token}};
@@ -111,11 +111,11 @@ Charter draw_charter(const Reports& reports, uint64_t token) {
       {std::max(generation, from.generation + 1), token, from.line}, best.position, !is_majority(reports, is_whole)};
 }
 
-std::optional<Charter> open_charter(const Reports& reports) {
+std::optional<TermRecord> open_term_record(const Reports& reports) {
   const DiskReport& best = best_disk(reports);
   for (const DiskReport& one : reports) {
-    if (!one.member.founding || !is_proven(one) || one.charter.cluster != latest_cluster(reports)) continue;
-    if (!has_data(best) || one.charter.origin == best.position) return one.charter;
+    if (!one.member.founding || !is_proven(one) || one.term_record.cluster != latest_cluster(reports)) continue;
+    if (!has_data(best) || one.term_record.origin == best.position) return one.term_record;
   }
   return std::nullopt;
 }

@@ -47,7 +47,7 @@ struct ChainPosition {
 };
 
 // The terms on which a cluster's first members start it.
-struct Charter {
+struct TermRecord {
   Founding cluster;
   ChainPosition origin;  // Of the chain that it begins with.
   bool lossy = false;    // Too few disks were whole for that chain to be sure to have every change.
@@ -69,7 +69,7 @@ struct DiskReport {
   ChainPosition position;         // Of the best chain that it has, in etcd's files or saved from them.
   bool intact = false;            // That chain shows no damage.
   bool in_quorum = false;         // Its member has just answered a linearizable read.
-  Charter charter;                // Its member's. Only the cluster is known unless `member.founding`.
+  TermRecord term_record;         // Its member's. Only the cluster is known unless `member.founding`.
   std::vector<Ipv4> controllers;  // Its fleet.toml's, sorted.
 };
 
@@ -86,7 +86,7 @@ enum class EtcdSeat : uint8_t {
 enum class Start : uint8_t {
   wait,
   resume,  // On the disk as it is.
-  found,   // A new cluster, by draw_charter().
+  found,   // A new cluster, by draw_term_record().
   follow,  // As one of the first members of a cluster that another has founded.
   rejoin,  // As a learner with a new identity and no data.
 };
@@ -112,8 +112,8 @@ inline constexpr Duration quorum_patience = 6s;
 [[nodiscard]] Reports with_leavers_as_disks(Reports reports);
 
 [[nodiscard]] const DiskReport& best_disk(const Reports& reports);
-[[nodiscard]] Charter draw_charter(const Reports& reports, uint64_t token);
+[[nodiscard]] TermRecord draw_term_record(const Reports& reports, uint64_t token);
 // The latest founding, if it is under way and begins with the best disk's chain.
-[[nodiscard]] std::optional<Charter> open_charter(const Reports& reports);
+[[nodiscard]] std::optional<TermRecord> open_term_record(const Reports& reports);
 
 }  // namespace hover

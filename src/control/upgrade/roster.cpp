@@ -7,8 +7,8 @@
 #include "control/changes/guards.hpp"
 #include "control/changes/last_server.hpp"
 #include "control/upgrade/parts.hpp"
-#include "fleet/set/maglev.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/maglev.hpp"
 
 namespace hover {
 namespace {

@@ -10,7 +10,7 @@ namespace hover {
 // The backend set, and what only the controllers need to know of it.
 struct Roster {
   BackendSet set{.epoch = 0};  // Epoch 0: nothing has been committed.
-  std::vector<bool> crashed;   // By id: phones may carry it for connections that were lost without a word.
+  std::vector<bool> crashed;   // By id: clients may carry it for connections that were lost without a word.
 
   friend bool operator==(const Roster&, const Roster&) = default;
 };

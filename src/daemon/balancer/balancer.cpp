@@ -4,8 +4,8 @@
 #include <thread>
 
 #include "daemon/balancer/engines/forwarding.hpp"
-#include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/engines/send_crew.hpp"
+#include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/tick_clock.hpp"
 #include "daemon/balancer/traffic_metrics.hpp"
 #include "daemon/balancer/work_gang.hpp"
@@ -26,11 +26,11 @@ constexpr int batches_in_a_full_lane = 256;
 constexpr Duration shortest_turn = 250us;
 
 // The set can be fetched again, so a file that cannot be used costs only the wait for that.
-Holdings read_stored_set(const std::filesystem::path& path, const NodeKeys& keys) {
+SavedState read_stored_set(const std::filesystem::path& path, const NodeKeys& keys) {
   try {
     const auto bytes = read_file(path, max_stored_set_size);
-    Holdings held = bytes ? load_holdings(*bytes, keys.set) : Holdings();
-    if (bytes && held == Holdings()) throw Error("{} is damaged, or is not signed by this fleet", path.string());
+    SavedState held = bytes ? load_saved_state(*bytes, keys.set) : SavedState();
+    if (bytes && held == SavedState()) throw Error("{} is damaged, or is not signed by this fleet", path.string());
     return held;
   } catch (const Error& error) {
     spdlog::warn("starting without a backend set: {}", error.what());
@@ -39,7 +39,7 @@ Holdings read_stored_set(const std::filesystem::path& path, const NodeKeys& keys
 }
 
 // If the file cannot be added to, it is made anew.
-void write_stored_set(const std::filesystem::path& path, HoldingsFile& file, const Holdings& held) {
+void write_stored_set(const std::filesystem::path& path, SavedStateFile& file, const SavedState& held) {
   const auto [replaces, bytes] = file.next(held);
   try {
     replaces ? replace_file(path, bytes) : append_to_file_durably(path, bytes);
@@ -205,7 +205,7 @@ class BalancerDaemon {
     meter_.tick(balancer_.set(), options_.fleet, time);
     balancer_.taps().tick(time, wall_clock_offset());
     prober_.send_probes(balancer_.take_probes());
-    if (std::optional<Holdings> held = balancer_.take_to_store()) keeper_.offer(std::move(*held));
+    if (std::optional<SavedState> held = balancer_.take_to_store()) keeper_.offer(std::move(*held));
     forwarding_.set_services(balancer_.services());
     forwarding_.tend(balancer_.is_fit(), balancer_.ready());
     metrics_.answer([&](Metrics& metrics) {
@@ -248,8 +248,8 @@ class BalancerDaemon {
   ReplySender prober_{options_.address, options_.fleet.routers};
   WorkGang gang_{std::min(options_.threads, ClaimShard::count / 2) - 1};
   TableBuilder builder_;
-  HoldingsFile set_file_;  // Only the keeper's thread uses it.
-  LatestWorker<Holdings> keeper_{[this](const Holdings& held) { write_stored_set(set_path_, set_file_, held); }};
+  SavedStateFile set_file_;  // Only the keeper's thread uses it.
+  LatestWorker<SavedState> keeper_{[this](const SavedState& held) { write_stored_set(set_path_, set_file_, held); }};
   std::optional<Departure> departure_;
   Instant last_began_;
   Instant minded_at_;

@@ -10,9 +10,9 @@
 #include "daemon/controller/upgrade/handover.hpp"
 #include "fleet/base/ports.hpp"
 #include "fleet/base/text.hpp"
-#include "os/http/base64.hpp"
 #include "os/capabilities.hpp"
 #include "os/files.hpp"
+#include "os/http/base64.hpp"
 
 namespace hover {
 namespace {

@@ -12,7 +12,7 @@ ControllerLoop::ControllerLoop(const Controller::Options& options, std::optional
     : signed_with_path_(state_dir / "signed-with"),
       signed_with_(read_file(signed_with_path_, size_t{1} << 20).value_or(Bytes{})),
       controller_(options, now(), std::move(store)),
-      recollection_(state_dir / "recollection", controller_),
+      saved_observations_(state_dir / "recollection", controller_),
       in_file_(settings_in(options.fleet)),
       socket_(socket),
       metrics_("controller", options.address, options.keys),
@@ -99,7 +99,7 @@ void ControllerLoop::turn(StoreHost& store) {
   store.serve(controller_, time);
   notice_settings();
   note_signature();
-  recollection_.tend(time);
+  saved_observations_.tend(time);
   if (time >= news_at_) {
     news_at_ = time + 1s;
     for (const std::string& line : controller_.take_news()) spdlog::info("{}", line);

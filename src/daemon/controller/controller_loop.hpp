@@ -4,7 +4,7 @@
 #include <mutex>
 
 #include "control/controller.hpp"
-#include "daemon/controller/store/recollection_file.hpp"
+#include "daemon/controller/store/saved_observations_file.hpp"
 #include "daemon/controller/store/store_host.hpp"
 #include "daemon/metrics.hpp"
 #include "os/sockets/udp.hpp"
@@ -47,7 +47,7 @@ class ControllerLoop {
   std::filesystem::path signed_with_path_;
   Bytes signed_with_;  // As that file has it.
   Controller controller_;
-  RecollectionFile recollection_;
+  SavedObservationsFile saved_observations_;
   std::optional<ServiceSettings> in_file_;
   uint64_t settings_changed_at_ = 0;
   const UdpSocket& socket_;

@@ -8,26 +8,26 @@
 
 #include "bpf/frame.hpp"
 #include "daemon/alarm.hpp"
+#include "daemon/gate/claims/former_claims.hpp"
+#include "daemon/gate/claims/living_flows.hpp"
+#include "daemon/gate/folder.hpp"
 #include "daemon/gate/host/buffer_floor.hpp"
 #include "daemon/gate/host/default_ways.hpp"
-#include "daemon/gate/server/drain_hook.hpp"
-#include "daemon/gate/folder.hpp"
-#include "daemon/gate/claims/former_claims.hpp"
-#include "daemon/gate/inbox.hpp"
 #include "daemon/gate/host/linux_host.hpp"
-#include "daemon/gate/claims/living_flows.hpp"
-#include "daemon/gate/host/mender.hpp"
 #include "daemon/gate/host/merger.hpp"
 #include "daemon/gate/host/preflight.hpp"
+#include "daemon/gate/host/repair_thread.hpp"
+#include "daemon/gate/inbox.hpp"
+#include "daemon/gate/server/drain_hook.hpp"
 #include "daemon/gate/server/ready_check.hpp"
 #include "daemon/node_loop.hpp"
-#include "fleet/set/door_names.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/door_names.hpp"
 #include "os/capabilities.hpp"
-#include "os/net/firewall_watch.hpp"
 #include "os/machine.hpp"
-#include "os/sockets/socket.hpp"
+#include "os/net/firewall_watch.hpp"
 #include "os/net/tcp_sockets.hpp"
+#include "os/sockets/socket.hpp"
 
 namespace hover {
 namespace {
@@ -36,7 +36,7 @@ constexpr Duration host_check_interval = 500ms;
 constexpr Duration start_check_interval = 5ms;
 constexpr Duration rest_after_fault = 100ms;
 
-// Under another key, an earlier gate's sockets would get other stamps, which half of their phones would refuse for
+// Under another key, an earlier gate's sockets would get other stamps, which half of their clients would refuse for
 // good.
 GateView keyed_alike(const GateView& view, const FlowKey& key) {
   const GateTables& tables = *view.tables;
@@ -64,8 +64,8 @@ uint64_t name_machine() {
   }
 }
 
-// Once a host has had a gate, its connections need the lookups. So from then on a fault is logged, and keeps new phones
-// away, but only a signal ends the process.
+// Once a host has had a gate, its connections need the lookups. So from then on a fault is logged, and keeps new
+// clients away, but only a signal ends the process.
 class GateDaemon {
  public:
   // It leaves the host as it is, but for the tables of an earlier gate, which it keeps up from here on.
@@ -77,8 +77,8 @@ class GateDaemon {
         control_(options.address, control_port),
         data_(options.address, data_port),
         metrics_("gate", options.address, keys),
-        wiring_(options, programs_),
-        host_(programs_, wiring_),
+        host_setup_(options, programs_),
+        host_(programs_, host_setup_),
         gate_(options.fleet, keys,
               {options.address, life_of(*programs_.view().tables), random_seed(), random_seed(), name_machine()},
               {folder_.take_stored("standing"),
@@ -93,8 +93,8 @@ class GateDaemon {
   void run(const std::optional<ReadyTarget>& ready_target, const std::optional<ReadyTarget>& drain_target) {
     // An answer lists its socket as living, and an earlier release's filters would not strike it off when it ends.
     hear_closings();
-    // A balancer that lacks this gate's claims would not ask it until the first census.
-    if (succeeds_a_gate_ && gate_.begin_census(now())) survive([&] { begin_census(); });
+    // A balancer that lacks this gate's claims would not ask it until the first socket dump.
+    if (succeeds_a_gate_ && gate_.begin_socket_dump(now())) survive([&] { begin_socket_dump(); });
     answer_until([&] { return !programs_.is_loading(); });
     std::ignore = programs_.object();  // A program that the kernel refuses ends the process here.
     survive([&] { former_claims_.leave_with(programs_); });
@@ -104,19 +104,19 @@ class GateDaemon {
     check_host_options();
     const auto [wired, fault] = set_up_host();
     if (!wired.any() && !succeeds_a_gate_) throw Error("{}", fault);
-    wiring_alarm_.set(fault);
+    host_setup_alarm_.set(fault);
     gate_.set_wired(wired);
-    mender_.emplace([this](const Wiring::Plan& plan) { return mend(plan); }, wired);
+    repair_thread_.emplace([this](const HostSetup::Plan& plan) { return mend(plan); }, wired);
     spdlog::info("gate {} is up", options_.address);
 
     for (bool stops = false; !stops;) {
       const unsigned readable =
-          wait_readable({control_.fd(), data_.fd(), census_done_.fd(), signals_.fd()}, tick_at_ - now());
+          wait_readable({control_.fd(), data_.fd(), socket_dump_done_.fd(), signals_.fd()}, tick_at_ - now());
       survive([&] { take_messages(); });
       survive([&] { pass_datagrams(); });
       follow_drain(now());
       out_.send(gate_.take_datagrams());  // Answers do not wait for a tick.
-      if ((readable & 4) != 0) survive([&] { finish_census(); });
+      if ((readable & 4) != 0) survive([&] { finish_socket_dump(); });
       if ((readable & 8) != 0) stops = handle_signal(signals_, options_, gate_, metrics_);
       if (now() >= tick_at_) survive([&] { tick(now()); });
       if (auto standing = gate_.take_standing()) folder_.write("standing", std::move(*standing));
@@ -136,16 +136,16 @@ class GateDaemon {
 
   // This waits dozens of times for the kernel's network lock. Balancers count on a gate that has begun to answer, so it
   // goes on answering, while the earlier gate's programs carry the packets.
-  Wiring::Outcome set_up_host() {
-    auto outcome = std::async(std::launch::async, [this, plan = wiring_.plan()] {
+  HostSetup::Outcome set_up_host() {
+    auto outcome = std::async(std::launch::async, [this, plan = host_setup_.plan()] {
       check_firewall();
-      return wiring_.mend(plan);
+      return host_setup_.mend(plan);
     });
     if (succeeds_a_gate_) answer_until([&] { return outcome.wait_for(0s) == std::future_status::ready; });
     return outcome.get();
   }
 
-  // Answers polls and lookups, but invites no new phones.
+  // Answers polls and lookups, but invites no new clients.
   void answer_until(auto is_done) {
     while (!is_done()) {
       gate_.stand_by(now());
@@ -153,8 +153,8 @@ class GateDaemon {
       survive([&] { take_messages(); });
       survive([&] { pass_datagrams(); });
       out_.send(gate_.take_datagrams());
-      if ((wait_readable({census_done_.fd(), control_.fd(), data_.fd()}, start_check_interval) & 1) != 0)
-        survive([&] { finish_census(); });
+      if ((wait_readable({socket_dump_done_.fd(), control_.fd(), data_.fd()}, start_check_interval) & 1) != 0)
+        survive([&] { finish_socket_dump(); });
     }
     gate_.stand_by(now());
   }
@@ -162,7 +162,7 @@ class GateDaemon {
   // It goes by the settings in force. A member that can serve one of the service's families does so.
   void refuse_unfit_host() const {
     FleetConfig fleet = options_.fleet;
-    const Wiring::Plan plan = wiring_.plan();
+    const HostSetup::Plan plan = host_setup_.plan();
     const Service service{plan.ipv4, plan.ipv6};
     const auto faults_with = [&](const Service& wanted) {
       fleet.service = wanted;
@@ -185,11 +185,11 @@ class GateDaemon {
     }
   }
 
-  // On the mender's thread.
-  Families mend(const Wiring::Plan& plan) {
+  // On the repair thread's thread.
+  Families mend(const HostSetup::Plan& plan) {
     check_firewall();
-    const auto [wired, fault] = wiring_.mend(plan);
-    wiring_alarm_.set(fault);
+    const auto [wired, fault] = host_setup_.mend(plan);
+    host_setup_alarm_.set(fault);
     routes_alarm_.attempt([&] { default_ways_.renew(host_.clock_ms()); });
     merger_alarm_.attempt([&] { merger_.mend(host_.clock_ms()); });
     return wired;
@@ -221,14 +221,14 @@ class GateDaemon {
 
   void tick(Instant time) {
     tick_at_ = time + rest_after_fault;
-    gate_.set_wired(mender_->ask(wiring_.plan()));
+    gate_.set_wired(repair_thread_->ask(host_setup_.plan()));
     gate_.set_load(ready_check_ ? ready_check_->load() : 0);
     gate_.set_ready(!ready_check_ || ready_check_->passes());
     tick_at_ = std::min(gate_.tick(time), gate_.taps().tick(time, wall_clock_offset()));
     const std::vector<Ailment> ailments = gate_.ailments();
     health_alarm_.set(fmt::to_string(fmt::join(describe_each(ailments, gate_.services()), ". ")));
     relay_alarm_.set(programs_.reply_ways().has_relays() ? relayed_replies : "");
-    if (std::ranges::count(ailments, Ill::blocked, &Ailment::ill) != 0) wiring_.note_blocked(time);
+    if (std::ranges::count(ailments, Ill::blocked, &Ailment::ill) != 0) host_setup_.note_blocked(time);
     if (time >= check_host_at_) {
       check_host_at_ = time + host_check_interval;
       check_host_options();
@@ -241,7 +241,7 @@ class GateDaemon {
       stats.drops.count(Drop::queue_full, control_.skipped() + data_.skipped());
       describe(metrics, stats, programs_.counts());
     });
-    if (gate_.begin_census(time)) begin_census();
+    if (gate_.begin_socket_dump(time)) begin_socket_dump();
     if (time >= quiet_at_) loop_alarm_.set({});
   }
 
@@ -251,32 +251,32 @@ class GateDaemon {
   }
 
   // Listing a million sockets takes a second.
-  void begin_census() {
-    absl::Cleanup abandon = [this] { gate_.abandon_census(); };
-    census_ = std::async(std::launch::async,
-                         [this, held = HeldAddresses(programs_.view()), with_silences = gate_.census_wants_silences()] {
-                           const absl::Cleanup ring = [this] { census_done_.ring(); };
-                           Census census = TcpSockets().list(held, with_silences);
-                           census.moving = living_flows_.beyond(census.all());
-                           return census;
-                         });
+  void begin_socket_dump() {
+    absl::Cleanup abandon = [this] { gate_.abandon_socket_dump(); };
+    socket_dump_ = std::async(std::launch::async, [this, held = HeldAddresses(programs_.view()),
+                                                   with_silences = gate_.socket_dump_wants_silences()] {
+      const absl::Cleanup ring = [this] { socket_dump_done_.ring(); };
+      SocketDump socket_dump = TcpSockets().list(held, with_silences);
+      socket_dump.moving = living_flows_.beyond(socket_dump.all());
+      return socket_dump;
+    });
     std::move(abandon).Cancel();
   }
 
-  void finish_census() {
-    census_done_.clear();
-    absl::Cleanup abandon = [this] { gate_.abandon_census(); };
-    const Census census = census_.get();
-    gate_.finish_census(census, now());
+  void finish_socket_dump() {
+    socket_dump_done_.clear();
+    absl::Cleanup abandon = [this] { gate_.abandon_socket_dump(); };
+    const SocketDump socket_dump = socket_dump_.get();
+    gate_.finish_socket_dump(socket_dump, now());
     std::move(abandon).Cancel();
-    correct_living_flows(census);
+    correct_living_flows(socket_dump);
   }
 
-  void correct_living_flows(const Census& census) {
+  void correct_living_flows(const SocketDump& socket_dump) {
     if (is_correcting_.exchange(true)) return;
     absl::Cleanup done = [this] { is_correcting_ = false; };
-    corrector_ = std::jthread([this, census, done = std::move(done)](const std::stop_token& stop) {
-      living_alarm_.attempt([&] { living_flows_.correct(census.all(), now(), stop); });
+    corrector_ = std::jthread([this, socket_dump, done = std::move(done)](const std::stop_token& stop) {
+      living_alarm_.attempt([&] { living_flows_.correct(socket_dump.all(), now(), stop); });
     });
   }
 
@@ -291,16 +291,16 @@ class GateDaemon {
     data_.receive([&](ReceiveBatch& batch, size_t i) {
       const ByteView datagram = batch.bytes(i);
       const bool is_balancers = programs_.view().tables->balancers.contains(batch.source(i));
-      if (is_balancers) wiring_.note_way_in(batch.device(i));
+      if (is_balancers) host_setup_.note_way_in(batch.device(i));
       if (!datagram.empty() && datagram[0] == Envelope::current_format) {
         gate_.handle_message(batch.source(i), datagram, now());
         return;
       }
-      if (is_balancers) wiring_.note_missed(now());
+      if (is_balancers) host_setup_.note_missed(now());
       Bytes packet(outer_size);
       write_outer_headers(packet.data(), batch.source(i), options_.address, {}, datagram.size());
       packet.insert(packet.end(), datagram.begin(), datagram.end());
-      wiring_.write(packet);
+      host_setup_.write(packet);
     });
   }
 
@@ -314,14 +314,14 @@ class GateDaemon {
   GateInbox data_;
   SendBatch out_{control_.socket()};
   MetricsServer metrics_;
-  Wiring wiring_;
+  HostSetup host_setup_;
   Merger merger_{programs_};
   DefaultWays default_ways_{programs_};
   BufferFloor buffer_floor_{programs_};
   FirewallWatch firewall_;
   LinuxHost host_;
   Gate gate_;
-  Alarm wiring_alarm_{"the host is set up for the gate again"};
+  Alarm host_setup_alarm_{"the host is set up for the gate again"};
   Alarm routes_alarm_{"the host's routes can be listed again"};
   Alarm merger_alarm_{"uploads are merged again"};
   Alarm health_alarm_{"every port is served"};
@@ -333,14 +333,14 @@ class GateDaemon {
   Instant tick_at_ = now();
   Instant check_host_at_;
   Instant quiet_at_;
-  Doorbell census_done_;
+  Doorbell socket_dump_done_;
   Fd closings_;
   LivingFlows living_flows_{programs_};
-  std::future<Census> census_;
+  std::future<SocketDump> socket_dump_;
   Alarm living_alarm_{"the list of living connections is kept again"};
   std::atomic<bool> is_correcting_ = false;
   std::jthread corrector_;
-  std::optional<Mender> mender_;
+  std::optional<RepairThread> repair_thread_;
 };
 
 // What must hold before the programs are loaded.

@@ -7,7 +7,7 @@
 namespace hover {
 
 // A balancer gives a lookup up after 0.6 to 2 s. A gate that is short of CPU can have ten seconds of them in its queue.
-// If it answered those in order, every answer would come too late, and the phones' retries would keep the queue full.
+// If it answered those in order, every answer would come too late, and the clients' retries would keep the queue full.
 // So a gate that has fallen behind skips to the newest. Polls and changes are never skipped.
 class GateInbox {
  public:

@@ -57,17 +57,17 @@ Bytes build_segment(const Segment& segment) {
   return build_ip(segment.source, segment.destination, protocol::tcp, bytes);
 }
 
-Segment from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
-  return {.source = flow.phone,
+Segment from_client(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
+  return {.source = flow.client,
           .destination = service.address_for(flow),
-          .source_port = flow.phone_port,
+          .source_port = flow.client_port,
           .destination_port = flow.service_port,
           .seq = seq,
           .flags = flags};
 }
 
-Segment to_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
-  Segment segment = from_phone(service, flow, seq, flags);
+Segment to_client(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
+  Segment segment = from_client(service, flow, seq, flags);
   std::swap(segment.source, segment.destination);
   std::swap(segment.source_port, segment.destination_port);
   return segment;

@@ -36,13 +36,13 @@ struct Segment {
 // A whole IP packet with correct checksums.
 [[nodiscard]] Bytes build_segment(const Segment& segment);
 
-// A bare segment, as the flow's phone would send it.
-[[nodiscard]] Segment from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
-[[nodiscard]] inline Bytes build_from_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
-  return build_segment(from_phone(service, flow, seq, flags));
+// A bare segment, as the flow's client would send it.
+[[nodiscard]] Segment from_client(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
+[[nodiscard]] inline Bytes build_from_client(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags) {
+  return build_segment(from_client(service, flow, seq, flags));
 }
 
 // A bare segment, as the server would send it.
-[[nodiscard]] Segment to_phone(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
+[[nodiscard]] Segment to_client(const Service& service, const Flow& flow, uint32_t seq, uint8_t flags);
 
 }  // namespace hover

@@ -1,4 +1,4 @@
-// A range of phones' addresses, such as 203.0.113.0/24.
+// A range of clients' addresses, such as 203.0.113.0/24.
 #pragma once
 
 #include <compare>

@@ -54,8 +54,8 @@ struct Tags {
 template <>
 struct Tags<Flow> {
   static void fields(auto& self, auto& field) {
-    field(1, self.phone);
-    field(2, self.phone_port);
+    field(1, self.client);
+    field(2, self.client_port);
     field(3, self.service_port);
     field.fixed(4, self.called);
   }

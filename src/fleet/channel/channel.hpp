@@ -6,10 +6,10 @@
 #include <optional>
 #include <utility>
 
-#include "fleet/messages/messages.hpp"
 #include "fleet/channel/replay_window.hpp"
-#include "fleet/upgrade/dialect.hpp"
 #include "fleet/channel/ways.hpp"
+#include "fleet/messages/messages.hpp"
+#include "fleet/upgrade/dialect.hpp"
 #include "packet/drop.hpp"
 
 namespace hover {

@@ -1,4 +1,4 @@
-// Why a phone would not be served by a backend.
+// Why a client would not be served by a backend.
 #pragma once
 
 #include <string>
@@ -14,13 +14,13 @@ enum class Ill : uint8_t {
   multipath_listener,
   not_accepting,  // The server has left a connection in its queue for a second.
   not_ready,      // The gate's readiness check fails.
-  blocked,        // A SYN from a phone gets no answer from the kernel, or that answer has no route.
+  blocked,        // A SYN from a client gets no answer from the kernel, or that answer has no route.
   diverted,       // Something other than the host's own TCP answers it.
   not_wired,      // The gate cannot set the host up.
   data_path,      // Only a balancer finds this: the gate answers on its control port, and not on its data port.
   cut_off,        // Only a controller finds this: it hears the gate, and no balancer does.
   outdated,       // Only a controller finds this: the gate has not taken the set that makes it active.
-  unanswered,     // These four say why it serves far fewer new phones than its pool. Its SYN-ACKs draw no ACKs.
+  unanswered,     // These four say why it serves far fewer new clients than its pool. Its SYN-ACKs draw no ACKs.
   dropping,       // The host drops what would open the socket.
   hanging_up,     // The server closes connections at once, having sent nothing.
   slow,           // The server leaves connections in its queue for 200 ms or more.
@@ -33,7 +33,7 @@ constexpr Ill stand_in_for(Ill /*tag*/) { return Ill::unknown; }
 [[nodiscard]] const char* to_string(Ill ill);
 [[nodiscard]] const char* explain(Ill ill);
 
-// This is no ailment, since phones are served all the same.
+// This is no ailment, since clients are served all the same.
 inline constexpr const char* relayed_replies =
     "replies go through balancers, since they are lost on the direct way; check the routes and filters towards phones";
 
@@ -92,13 +92,13 @@ struct Checkup {
 };
 
 // A door that a change would give to a gate's pool. A controller asks the gate whether a server is ready there.
-struct Sounding {
+struct ReadinessProbe {
   static constexpr size_t max_asked = 2 * Service::max_ports;
 
   Address address;
   uint16_t port = 0;
 
-  friend bool operator==(const Sounding&, const Sounding&) = default;
+  friend bool operator==(const ReadinessProbe&, const ReadinessProbe&) = default;
 
   static void fields(auto& self, auto& field) {
     field(1, self.address);
@@ -108,19 +108,19 @@ struct Sounding {
 
 // The part of a gate's answer that only controllers get.
 struct GateFindings {
-  static constexpr size_t max_testators = 16;
+  static constexpr size_t max_list_senders = 16;
 
-  uint32_t looks = 0;           // How often this process has examined its servers. It wraps.
-  uint32_t unready = 0;         // A bit for each of the poll's soundings that found no server.
-  std::vector<Ipv4> testators;  // Gates whose wills it holds, and which it still hears.
-  uint32_t spared = 0;          // Connections at doors that take no new ones, which a rebalance leaves alone.
-  bool holds_drain = false;     // Its drain is older than its programs, and closes nothing until it is asked for again.
-  bool is_on_trial = false;     // A door may have a fault that it has had no time to find.
+  uint32_t looks = 0;              // How often this process has examined its servers. It wraps.
+  uint32_t unready = 0;            // A bit for each of the poll's readiness probes that found no server.
+  std::vector<Ipv4> list_senders;  // Gates whose wills it holds, and which it still hears.
+  uint32_t spared = 0;             // Connections at doors that take no new ones, which a rebalance leaves alone.
+  bool holds_drain = false;  // Its drain is older than its programs, and closes nothing until it is asked for again.
+  bool is_on_trial = false;  // A door may have a fault that it has had no time to find.
 
   static void fields(auto& self, auto& field) {
     field(1, self.looks);
     field(2, self.unready);
-    field(3, self.testators, max_testators);
+    field(3, self.list_senders, max_list_senders);
     field(4, self.spared);
     field(5, self.holds_drain);
     field(6, self.is_on_trial);

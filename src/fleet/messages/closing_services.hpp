@@ -1,8 +1,8 @@
 // How a gate asks a quorum whether the services that it takes for closing still are.
 #pragma once
 
+#include "fleet/messages/permit.hpp"
 #include "fleet/set/services.hpp"
-#include "fleet/messages/word.hpp"
 
 namespace hover {
 

@@ -1,12 +1,12 @@
-// How balancers compare themselves, so that one leaves its phones only to others that get traffic and can deliver it.
+// How balancers compare themselves, so that one leaves its clients only to others that get traffic and can deliver it.
 // Each tells its peers, the controllers and a few gates.
 #pragma once
 
 #include <algorithm>
 #include <utility>
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover {
 

@@ -1,5 +1,5 @@
-// Every control message. To add a field, give it the next tag in its struct's fields() (fleet/base/tagged.hpp). Older nodes
-// skip it, and in what they send it reads as zero.
+// Every control message. To add a field, give it the next tag in its struct's fields() (fleet/base/tagged.hpp). Older
+// nodes skip it, and in what they send it reads as zero.
 #pragma once
 
 #include <bit>
@@ -7,11 +7,11 @@
 #include <variant>
 
 #include "fleet/messages/claim_messages.hpp"
+#include "fleet/messages/list_messages.hpp"
+#include "fleet/messages/permit.hpp"
 #include "fleet/messages/query.hpp"
-#include "fleet/records/copy_messages.hpp"
 #include "fleet/messages/status.hpp"
-#include "fleet/messages/will_messages.hpp"
-#include "fleet/messages/word.hpp"
+#include "fleet/records/copy_messages.hpp"
 #include "packet/knock.hpp"
 
 namespace hover {
@@ -60,8 +60,8 @@ struct DrainAge {
     return {drain, static_cast<uint32_t>(std::clamp<int64_t>(age, 0, UINT32_MAX))};
   }
 
-  // Moves `began` back if this is the older sighting. Hearsay is discounted by 0.2%, so that two clocks that run at
-  // different rates cannot leapfrog each other.
+  // Moves `began` back if this is the older socket entry. HealthGossip is discounted by 0.2%, so that two clocks that
+  // run at different rates cannot leapfrog each other.
   void backdate(Instant& began, Instant now) const {
     began = std::min(began, now - std::chrono::microseconds(uint64_t{milliseconds} * 998));
   }
@@ -87,14 +87,14 @@ struct Poll {
   ClaimCursor cursor;
   Sealing sealing;              // The last that this gate told of, in case it has rebooted with an empty disk.
   uint64_t confirmed_life = 0;  // A quorum has vouched for the sender's set since this life of the gate's began.
-  uint32_t doors_behind = 0;    // A bit for each door at which it serves far fewer new phones than its pool.
+  uint32_t doors_behind = 0;    // A bit for each door at which it serves far fewer new clients than its pool.
   bool is_overfull = false;     // The sender runs a rebalance, in which the gate should ask for its part.
   uint32_t bound = 0;           // With more connections than this, the gate should pass SYNs on. Zero is no news.
   uint8_t early_pages = 0;      // So many pages of claims may come ahead of the answer.
-  std::vector<Sounding> soundings;
+  std::vector<ReadinessProbe> readiness_probes;
 
   uint32_t doors_left_behind = 0;  // As in Laggards.
-  bool clears = false;             // The sender answers AskClearance, which a balancer of 0.6.0 does not.
+  bool clears = false;             // The sender answers AskResetCheck, which a balancer of 0.6.0 does not.
   bool is_controllers = false;     // The gate's fleet.toml may be older than the sender.
 
   static void fields(auto& self, auto& field) {
@@ -114,7 +114,7 @@ struct Poll {
     field(22, self.clears);
     field(23, self.is_controllers);
     field(50, self.early_pages);
-    field(60, self.soundings, Sounding::max_asked);
+    field(60, self.readiness_probes, ReadinessProbe::max_asked);
   }
 };
 
@@ -297,7 +297,7 @@ struct Quorum {
 
 // Each has its `type` on the wire. Relays and queues sort by that, so a number is never reused. The next is 37.
 using Message = std::variant<Hello, Status, Quorum, Knock, Poll, PollAnswer, Query, Answers, CopyRequest, CopyPart,
-                             SetRequest, SetPart, Wills>;
+                             SetRequest, SetPart, ListUpdates>;
 
 // That part of the message, or null if the message lacks it or is of another type.
 template <typename Whole, typename Part>

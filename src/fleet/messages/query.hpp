@@ -1,9 +1,9 @@
 // Questions about single connections, and their answers.
 #pragma once
 
-#include "fleet/set/backend_set.hpp"
-#include "fleet/messages/tap_messages.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/messages/tap_messages.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "packet/tcp/numbers.hpp"
 
 namespace hover {
@@ -27,7 +27,7 @@ struct Lookup {
   }
 };
 
-// What a gate is asked about a packet from a phone.
+// What a gate is asked about a packet from a client.
 [[nodiscard]] inline Lookup lookup_for(const Packet& packet) {
   const Numbers numbers = Numbers::of(packet);
   return {.flow = packet.inbound_flow(), .proof = numbers.proof, .seq = numbers.seq, .ack = numbers.ack};
@@ -38,7 +38,7 @@ enum class Ownership : uint8_t {
   half_open,
   established,
   unsure,   // Nothing fits, but it may be a later segment of a handshake here, or a stale one of a connection.
-  remnant,  // Only what a connection has left fits: its grave or TIME_WAIT.
+  remnant,  // Only what a connection has left fits: its closed record or TIME_WAIT.
 };
 constexpr Ownership last_of(Ownership /*tag*/) { return Ownership::remnant; }
 constexpr Ownership stand_in_for(Ownership /*tag*/) { return Ownership::unsure; }
@@ -60,7 +60,7 @@ struct LookupAnswer {
   }
 };
 
-// Tells a gate that no member owns this connection. If the gate can show that it opened it, it resets the phone.
+// Tells a gate that no member owns this connection. If the gate can show that it opened it, it resets the client.
 struct Orphan {
   Flow flow;
   uint32_t seq = 0;
@@ -89,7 +89,7 @@ struct Recalled {
   }
 };
 
-// The numbers that the phone's next segment will have. Only a gate with an open socket answers.
+// The numbers that the client's next segment will have. Only a gate with an open socket answers.
 struct Located {
   Flow flow;
   uint32_t seq = 0;
@@ -103,7 +103,7 @@ struct Located {
 };
 
 // An heir asks a balancer whether any member has a connection on these 5-tuples.
-struct AskClearance {
+struct AskResetCheck {
   static constexpr size_t max_flows = 32;
   static constexpr Duration patience = 150ms;  // The balancer waits so long for the gates that claim them.
 
@@ -117,7 +117,7 @@ struct AskClearance {
 };
 
 // Each has a bit for each flow of the question.
-struct Clearance {
+struct ResetCheck {
   uint64_t serial = 0;
   uint32_t in_use = 0;
   uint32_t in_doubt = 0;  // A member that claims it has not answered.
@@ -156,8 +156,8 @@ struct Explanation {
   }
 };
 
-// Asks a balancer which gates claim the flows that are like `first`, for so many of the phone's ports from there on.
-struct FindPhone {
+// Asks a balancer which gates claim the flows that are like `first`, for so many of the client's ports from there on.
+struct FindClient {
   static constexpr uint32_t ports = 2048;
 
   uint64_t serial = 0;
@@ -170,16 +170,16 @@ struct FindPhone {
 };
 
 // `gates[i]` claims the flow from `phone_ports[i]`. A claim is only a fingerprint, so most of these are chance.
-struct PhoneFound {
+struct ClientFound {
   static constexpr size_t max_claimants = 200;
 
   uint64_t serial = 0;
-  std::vector<uint16_t> phone_ports;
+  std::vector<uint16_t> client_ports;
   std::vector<Ipv4> gates;
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
-    field.fixed(2, self.phone_ports);
+    field.fixed(2, self.client_ports);
     field(3, self.gates);
   }
 };
@@ -200,9 +200,9 @@ struct Query {
   std::vector<Lookup> recalls;  // No gate owns this connection. Have you tracked it, or inherited it?
 
   // For a balancer.
-  std::optional<AskClearance> ask_clearance;
+  std::optional<AskResetCheck> ask_reset_check;
   std::optional<Explain> explain;
-  std::optional<FindPhone> find_phone;
+  std::optional<FindClient> find_client;
 
   std::optional<TapOrder> tap;  // For either.
 
@@ -212,9 +212,9 @@ struct Query {
     field(3, self.locates);
     field(4, self.recalls);
     field(5, self.explain);
-    field(6, self.find_phone);
+    field(6, self.find_client);
     field(10, self.unowned);
-    field(15, self.ask_clearance);
+    field(15, self.ask_reset_check);
     field(70, self.tap);
   }
 };
@@ -227,8 +227,8 @@ struct Answers {
   std::vector<Located> located;
   std::vector<Recalled> recalled;
   std::optional<Explanation> explanation;
-  std::optional<PhoneFound> phone_found;
-  std::optional<Clearance> clearance;
+  std::optional<ClientFound> client_found;
+  std::optional<ResetCheck> reset_check;
   std::optional<TapReport> tap;
 
   static void fields(auto& self, auto& field) {
@@ -236,8 +236,8 @@ struct Answers {
     field(2, self.located);
     field(3, self.recalled);
     field(4, self.explanation);
-    field(5, self.phone_found);
-    field(15, self.clearance);
+    field(5, self.client_found);
+    field(15, self.reset_check);
     field(70, self.tap);
   }
 };

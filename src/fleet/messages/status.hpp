@@ -1,12 +1,12 @@
 // What nodes tell each other of themselves and of the fleet.
 #pragma once
 
+#include "fleet/base/role.hpp"
 #include "fleet/messages/checkup.hpp"
 #include "fleet/messages/fitness.hpp"
 #include "fleet/messages/fleet_time.hpp"
 #include "fleet/messages/path_messages.hpp"
 #include "fleet/records/load_weights.hpp"
-#include "fleet/base/role.hpp"
 
 namespace hover {
 

@@ -1,8 +1,8 @@
-// How a controller reads a stream of bytes from a node: one phone's packets, or a summary of a balancer's traffic.
+// How a controller reads a stream of bytes from a node: one client's packets, or a summary of a balancer's traffic.
 #pragma once
 
-#include "fleet/records/signed.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/records/signed.hpp"
 
 namespace hover {
 
@@ -30,7 +30,7 @@ struct TapOrder {
   static constexpr uint8_t max_reports = 16;
 
   uint64_t stream = 0;
-  Flow flow;              // Port 0 stands for any. With no phone, it asks for a TrafficSummary.
+  Flow flow;              // Port 0 stands for any. With no client, it asks for a TrafficSummary.
   uint64_t received = 0;  // So many bytes have come.
   uint8_t reports = 1;    // It may be answered with so many.
   bool stops = false;

@@ -21,7 +21,7 @@ void TapServer::handle(const Received& message, const TapOrder& order, std::span
   if (tap_ == nullptr || !order.permit) return;
   if (!streams_.contains(order.stream)) {
     if (order.permit->open(keys) != TapPermit{channel_.address(), message.from, order.stream, order.flow}) return;
-    if (order.flow.phone && is_capturing())
+    if (order.flow.client && is_capturing())
       return channel_.reply(message, Answers{.tap = TapReport{order.stream, TapReport::State::busy}});
     if (order.received != 0 || order.has_begun)
       return channel_.reply(message, Answers{.tap = TapReport{order.stream, TapReport::State::forgotten}});
@@ -44,7 +44,7 @@ void TapServer::handle(const Received& message, const TapOrder& order, std::span
 }
 
 void TapServer::open(Stream& stream) {
-  if (!stream.flow.phone) {
+  if (!stream.flow.client) {
     stream.waiting = summarise_();
     stream.state = TapReport::State::ended;
     return;
@@ -52,7 +52,7 @@ void TapServer::open(Stream& stream) {
   tap_->ring.take([](const auto&... /*left_over*/) {});
   lost_before_ = tap_->ring.lost();
   capturing_ = &stream;
-  tap_->phone = stream.flow.phone;
+  tap_->client = stream.flow.client;
   tap_->is_open.set_bits(1);
 }
 
@@ -61,8 +61,8 @@ void TapServer::empty_tap() {
   tap_->ring.take([&](const Tap::Note& note, const uint8_t* bytes, uint32_t kept) {
     const std::optional<Glimpse> seen = Glimpse::of({bytes, kept});
     if (!seen) return;
-    const uint16_t port = seen->source == stream.flow.phone ? seen->source_port : seen->destination_port;
-    if (stream.flow.phone_port != 0 && port != stream.flow.phone_port) return;
+    const uint16_t port = seen->source == stream.flow.client ? seen->source_port : seen->destination_port;
+    if (stream.flow.client_port != 0 && port != stream.flow.client_port) return;
     if (stream.waiting.size() + kept > max_waiting) return static_cast<void>(++stream.lost);
     const Duration at = note.at_ns * 1ns + clock_offset_;
     const CapturedPacket header{static_cast<uint32_t>(at / 1s), static_cast<uint32_t>(at % 1s / 1ns), kept,

@@ -7,8 +7,8 @@
 
 namespace hover {
 
-// A balancer's or a gate's end of fleet/messages/tap_messages.hpp. It captures for one stream at a time, and stops by itself
-// when the orders do. Not thread-safe.
+// A balancer's or a gate's end of fleet/messages/tap_messages.hpp. It captures for one stream at a time, and stops by
+// itself when the orders do. Not thread-safe.
 class TapServer {
  public:
   using Summarise = std::function<Bytes()>;

@@ -38,7 +38,7 @@ struct Glimpse {
   [[nodiscard]] static std::optional<Glimpse> of(ByteView packet);
 };
 
-// Packets from phones. The dropped count among the packets and bytes, and not among the SYNs.
+// Packets from clients. The dropped count among the packets and bytes, and not among the SYNs.
 struct Volume {
   uint64_t packets = 0;
   uint64_t bytes = 0;

@@ -1,10 +1,10 @@
 #include "fleet/records/commit.hpp"
 
-#include "fleet/set/drain.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/precedence.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/records/view.hpp"
+#include "fleet/set/drain.hpp"
 
 namespace hover {
 namespace {

@@ -1,9 +1,9 @@
 // A committed version of the records, signed by a controller.
 #pragma once
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/records/records.hpp"
 #include "fleet/records/signed.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover {
 

@@ -1,10 +1,10 @@
 // Weights that follow the members' load. They change too often for the store, so they are signed apart and expire.
 #pragma once
 
-#include "fleet/set/backend_set.hpp"
+#include "fleet/base/time.hpp"
 #include "fleet/records/date.hpp"
 #include "fleet/records/signed.hpp"
-#include "fleet/base/time.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover {
 

@@ -1,8 +1,8 @@
 // What the records of a service add up to. Any joined records have a meaning, whatever histories they came from.
 #pragma once
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/records/schema.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "fleet/set/service_settings.hpp"
 
 namespace hover {

@@ -1,7 +1,7 @@
 #include "fleet/records/precedence.hpp"
 
-#include "fleet/set/drain.hpp"
 #include "fleet/records/membership.hpp"
+#include "fleet/set/drain.hpp"
 
 namespace hover {
 namespace {

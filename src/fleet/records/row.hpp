@@ -4,8 +4,8 @@
 
 #include <string_view>
 
-#include "fleet/records/date.hpp"
 #include "fleet/base/tagged.hpp"
+#include "fleet/records/date.hpp"
 
 namespace hover {
 

@@ -4,9 +4,9 @@
 //   const MemberRecord member = member_key(service, address).in(records);
 #pragma once
 
-#include "fleet/set/policy.hpp"
-#include "fleet/records/records.hpp"
 #include "fleet/base/role.hpp"
+#include "fleet/records/records.hpp"
+#include "fleet/set/policy.hpp"
 
 namespace hover {
 
@@ -173,7 +173,7 @@ struct MemberRecord {
   Dated<std::string> zone;
 
   // The rest are the controllers' own findings, and never overrule a request.
-  Dated<bool> crashed;          // Phones may carry its id for connections that were lost without a word.
+  Dated<bool> crashed;          // Clients may carry its id for connections that were lost without a word.
   Dated<bool> ended;            // Any removal that was asked for up to this date has finished.
   Dated<bool> held;             // Any drain or removal from before this date turned up late, and resets nothing.
   Dated<BackendId> stamped_id;  // The id that its gate stamps with, unless `id` has a later date.

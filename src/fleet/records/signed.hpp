@@ -3,8 +3,8 @@
 
 #include <string_view>
 
-#include "fleet/channel/crypto.hpp"
 #include "fleet/base/tagged.hpp"
+#include "fleet/channel/crypto.hpp"
 
 namespace hover {
 

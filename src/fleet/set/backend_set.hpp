@@ -18,7 +18,7 @@ enum class BackendState : uint8_t {
   draining,   // Keeps its connections until they close or the deadline passes.
   leaving,    // Draining, and to be removed once it is empty.
   removed,    // Left with no connections. Its id can be used again.
-  abandoned,  // Left while phones may still carry its id, which is therefore used again last of all.
+  abandoned,  // Left while clients may still carry its id, which is therefore used again last of all.
 };
 constexpr BackendState last_of(BackendState /*tag*/) { return BackendState::abandoned; }
 
@@ -31,7 +31,7 @@ struct Backend {
   Ipv4 address;
   uint16_t weight = 1;  // From 1 to max_weight.
   BackendState state = BackendState::active;
-  uint64_t drain = 0;       // While draining or leaving: names this drain and its deadline (fleet/set/drain.hpp). Else 0.
+  uint64_t drain = 0;  // While draining or leaving: names this drain and its deadline (fleet/set/drain.hpp). Else 0.
   uint64_t changed_at = 0;  // The set's counter when this entry last changed.
 
   [[nodiscard]] bool is_member() const { return state < BackendState::removed; }

@@ -5,8 +5,8 @@
 
 #include <optional>
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover {
 

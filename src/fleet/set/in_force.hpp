@@ -1,7 +1,7 @@
 #pragma once
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/fleet_config.hpp"
+#include "fleet/set/backend_set.hpp"
 #include "fleet/set/service_settings.hpp"
 
 namespace hover {

@@ -29,11 +29,11 @@ void SetExchange::set_keys(std::vector<VerifyingKey> keys) {
   retired_former_ = former() && !verify_set(former()->set, former()->signature, keys_) ? former() : nullptr;
 }
 
-bool SetExchange::adopt(const Holdings& holdings) {
+bool SetExchange::adopt(const SavedState& saved_state) {
   const SharedCopy before = shelf_.newest();
-  for (const SharedCopy& copy : holdings.copies) shelf_.add(copy);
+  for (const SharedCopy& copy : saved_state.copies) shelf_.add(copy);
   if (before && shelf_.newest() != before && shelf_.version() == before->version) server_.follow();  // Signed anew.
-  former_.adopt(holdings.former);
+  former_.adopt(saved_state.former);
   return follow();
 }
 
@@ -136,14 +136,14 @@ std::optional<Backend> SetExchange::offered_entry(Ipv4 member) const {
   return membership_of(shelf_.records(), joined).backend;
 }
 
-Holdings SetExchange::holdings() const {
-  Holdings held(former());
+SavedState SetExchange::saved_state() const {
+  SavedState held(former());
   held.copies = copies();
   return held;
 }
 
-std::optional<Holdings> SetExchange::take_to_store() {
-  Holdings held = holdings();
+std::optional<SavedState> SetExchange::take_to_store() {
+  SavedState held = saved_state();
   if (held == stored_) return std::nullopt;
   return stored_ = std::move(held);
 }

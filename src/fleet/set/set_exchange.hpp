@@ -1,8 +1,8 @@
 #pragma once
 
-#include "fleet/set/holdings.hpp"
 #include "fleet/records/copy_fetcher.hpp"
 #include "fleet/records/copy_server.hpp"
+#include "fleet/set/saved_state.hpp"
 #include "fleet/upgrade/former_exchange.hpp"
 
 namespace hover {
@@ -47,7 +47,7 @@ class SetExchange {
   [[nodiscard]] std::optional<Backend> offered_entry(Ipv4 member) const;
 
   // These take what is already verified. Each returns whether set() has changed.
-  bool adopt(const Holdings& holdings);
+  bool adopt(const SavedState& saved_state);
   bool adopt(SharedCopy copy);
 
   // Fetches from the sender of `message` if `theirs` is newer, or is another history's version of the same number.
@@ -65,9 +65,9 @@ class SetExchange {
   bool handle(const Received& message, Instant now);
   bool tick(Instant now);
 
-  [[nodiscard]] Holdings holdings() const;
-  // The holdings, if they have changed since the last call.
-  [[nodiscard]] std::optional<Holdings> take_to_store();
+  [[nodiscard]] SavedState saved_state() const;
+  // The saved state, if they have changed since the last call.
+  [[nodiscard]] std::optional<SavedState> take_to_store();
   // A line for the log about each copy that was refused.
   [[nodiscard]] std::vector<std::string> take_news() { return shelf_.take_news(); }
 
@@ -83,7 +83,7 @@ class SetExchange {
   SharedSet set_;
   SharedSet foremost_;
   SharedSet retired_former_;  // A set of format 1 whose key has been retired. No controller would take it.
-  Holdings stored_;
+  SavedState stored_;
   Instant offer_at_;
   int offers_made_ = 0;
 };

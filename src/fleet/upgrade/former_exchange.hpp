@@ -3,8 +3,8 @@
 #include <deque>
 #include <map>
 
-#include "fleet/channel/channel.hpp"
 #include "fleet/base/time.hpp"
+#include "fleet/channel/channel.hpp"
 #include "fleet/upgrade/former_set.hpp"
 
 namespace hover {

@@ -16,7 +16,7 @@ static_assert(last_of(Ill{}) == Ill::unknown && last_of(Role{}) == Role::router 
               last_of(RouterSign{}) == RouterSign::bgp && last_of(PageKind{}) == PageKind::outline &&
               last_of(Ownership{}) == Ownership::remnant);
 
-auto layout(Is<Flow> auto& it) { return std::tie(it.phone, it.phone_port, it.service_port); }
+auto layout(Is<Flow> auto& it) { return std::tie(it.client, it.client_port, it.service_port); }
 auto layout(Is<Version> auto& it) { return std::tie(it.epoch, it.counter, it.content); }
 auto layout(Is<Door> auto& it) { return std::tie(it.port, it.ipv6); }
 
@@ -58,7 +58,7 @@ auto layout(Is<Explain> auto& it) { return std::tie(it.serial, it.flow); }
 auto layout(Is<Explanation> auto& it) {
   return std::tie(it.serial, it.version, it.syn_goes_to, it.tracked, it.claimants);
 }
-auto layout(Is<FindPhone> auto& it) { return std::tie(it.serial, it.first); }
+auto layout(Is<FindClient> auto& it) { return std::tie(it.serial, it.first); }
 
 auto layout(Is<DrainQuestion> auto& it) { return std::tie(it.gate, it.drain, it.deadline_s, it.nonce); }
 auto layout(Is<AskDrain> auto& it) { return std::tie(it.question, it.way_back); }
@@ -98,7 +98,7 @@ void for_each_part(Is<Query> auto& query, auto visit) {
   visit(23, query.locates);
   visit(28, query.recalls);
   visit(9, query.explain);
-  visit(18, query.find_phone);
+  visit(18, query.find_client);
 }
 
 void for_each_part(Is<Answers> auto& answers, auto visit) {
@@ -106,7 +106,7 @@ void for_each_part(Is<Answers> auto& answers, auto visit) {
   visit(24, answers.located);
   visit(29, answers.recalled);
   visit(10, answers.explanation);
-  visit(19, answers.phone_found);
+  visit(19, answers.client_found);
 }
 
 // ---- The two parts whose shape has changed. ----
@@ -128,9 +128,9 @@ LookupAnswer from_old(const OldLookupAnswer& old) {
   return {old.serial, old.ownership == Ownership::none ? Ownership::unsure : Ownership::remnant};
 }
 
-struct OldPhoneFound {
+struct OldClientFound {
   struct Claimant {
-    uint16_t phone_port = 0;
+    uint16_t client_port = 0;
     Ipv4 gate;
   };
 
@@ -138,17 +138,17 @@ struct OldPhoneFound {
   std::vector<Claimant> claimants;
 };
 
-OldPhoneFound to_old(const PhoneFound& found) {
-  OldPhoneFound old{found.serial};
-  for (size_t i = 0; i < std::min(found.phone_ports.size(), found.gates.size()); ++i)
-    old.claimants.push_back({found.phone_ports[i], found.gates[i]});
+OldClientFound to_old(const ClientFound& found) {
+  OldClientFound old{found.serial};
+  for (size_t i = 0; i < std::min(found.client_ports.size(), found.gates.size()); ++i)
+    old.claimants.push_back({found.client_ports[i], found.gates[i]});
   return old;
 }
 
-PhoneFound from_old(const OldPhoneFound& old) {
-  PhoneFound found{old.serial};
-  for (const auto& [phone_port, gate] : old.claimants) {
-    found.phone_ports.push_back(phone_port);
+ClientFound from_old(const OldClientFound& old) {
+  ClientFound found{old.serial};
+  for (const auto& [client_port, gate] : old.claimants) {
+    found.client_ports.push_back(client_port);
     found.gates.push_back(gate);
   }
   return found;

@@ -1,8 +1,8 @@
 // How a node knows that the records hold all that a set of format 1 did, without importing it.
 #pragma once
 
-#include "fleet/set/backend_set.hpp"
 #include "fleet/records/schema.hpp"
+#include "fleet/set/backend_set.hpp"
 
 namespace hover {
 

@@ -23,7 +23,7 @@ constexpr Duration stored_times_interval = 1min;
 // A listing can skip a socket when others come and go beside it.
 constexpr uint8_t misses_until_gone = 2;
 
-// A server can also close with TCP_REPAIR to drop a phone without a word, and that place must not be held for long.
+// A server can also close with TCP_REPAIR to drop a client without a word, and that place must not be held for long.
 constexpr Duration longest_counted_move = 15s;
 
 // Polls and lookups wait for a step, which takes about 5 ms.
@@ -50,7 +50,7 @@ void for_each_record(ByteView file, const auto& visit) {
   uint32_t format = 0;
   reader.read(format);
   while (format == stored_format || format == format_without_times) {
-    auto [seconds, hash] = std::pair<uint16_t, uint64_t>(time_to_tell_phone / 1s, 0);
+    auto [seconds, hash] = std::pair<uint16_t, uint64_t>(time_to_tell_client / 1s, 0);
     reader.read(hash);
     if (format == stored_format) reader.read(seconds);
     if (!reader.ok()) break;
@@ -75,7 +75,7 @@ Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant no
   for_each_record(earlier, [&](uint64_t hash, uint16_t seconds) {
     if (seconds == names_boot) is_same_boot = hash == tables.life;
     if (seconds == names_boot || (seconds == after_reboot && is_same_boot)) return;
-    unloaded_[std::min<uint16_t>(seconds, time_to_tell_phone / 1s)].push_back(hash);
+    unloaded_[std::min<uint16_t>(seconds, time_to_tell_client / 1s)].push_back(hash);
   });
   work(now);
   tables_.answered.has_news.set(1);
@@ -106,7 +106,7 @@ void Claims::load_some(size_t& budget, Instant now) {
 Claims::Entry& Claims::find_or_claim(FlowHash hash) {
   const auto [place, is_new] = entries_.try_emplace(hash.bits);
   if (is_new) log_.hold(claim_for(hash.bits));
-  if (is_new || place->second.state == State::gone) note_unstored(hash.bits, seconds_in(time_to_tell_phone));
+  if (is_new || place->second.state == State::gone) note_unstored(hash.bits, seconds_in(time_to_tell_client));
   return place->second;
 }
 
@@ -121,7 +121,7 @@ void Claims::enter(Entry& entry, State state) {
   most_open_ = std::max(most_open_, open_);
 }
 
-void Claims::keep_for_phone(uint64_t hash, Entry& entry, Instant until) {
+void Claims::keep_for_client(uint64_t hash, Entry& entry, Instant until) {
   enter(entry, State::gone);
   gone_.push_back({hash, until, entry.heard_in});
 }
@@ -141,8 +141,8 @@ Claims::State Claims::state_after(Notice::Kind kind, State before) {
   }
 }
 
-// One that its server has closed will go with no notice, and its FIN may never reach the phone.
-Claims::State Claims::state_of(const Sighting& socket) {
+// One that its server has closed will go with no notice, and its FIN may never reach the client.
+Claims::State Claims::state_of(const SocketEntry& socket) {
   if (!socket.live) return State::closing;
   return socket.half_closed ? State::half_closed : socket.finished ? State::unheard : State::open;
 }
@@ -150,7 +150,7 @@ Claims::State Claims::state_of(const Sighting& socket) {
 bool Claims::take(const Notice& notice) {
   Entry& entry = find_or_claim(hash_flow(tables_.key, notice.flow));
   const State before = entry.state;
-  entry.heard_in = census_;
+  entry.heard_in = socket_dump_;
   entry.misses = 0;
   enter(entry, state_after(notice.kind, before));
   return entry.state == State::open && before != State::open;
@@ -163,29 +163,29 @@ bool Claims::is_open(const Flow& flow) const {
   return found != entries_.end() && counts(found->second.state);
 }
 
-void Claims::finish_census(const Census& census, Instant now) {
+void Claims::finish_socket_dump(const SocketDump& socket_dump, Instant now) {
   absl::flat_hash_map<uint64_t, Instant> away;
-  for (const uint64_t hash : census.moving) away[hash] = away_since_.try_emplace(hash, now).first->second;
+  for (const uint64_t hash : socket_dump.moving) away[hash] = away_since_.try_emplace(hash, now).first->second;
   away_since_ = std::move(away);
-  listing_ = census;
+  listing_ = socket_dump;
   std::erase_if(listing_->moving, [&](uint64_t hash) { return now - away_since_.at(hash) >= longest_counted_move; });
   recount_at_ = listing_->moving.empty() ? Instant::max() : now + longest_counted_move;
   counted_ = 0;
   work(now);
 }
 
-// A notice that has come since the census began is the later news.
+// A notice that has come since the socket dump began is the later news.
 void Claims::count(FlowHash hash, State state) {
   Entry& entry = find_or_claim(hash);
-  if (entry.heard_in != census_) enter(entry, state);
-  entry.heard_in = census_;
+  if (entry.heard_in != socket_dump_) enter(entry, state);
+  entry.heard_in = socket_dump_;
   entry.misses = 0;
 }
 
 void Claims::count_some(size_t& budget) {
   if (!listing_) return;
   for (; budget > 0 && counted_ < listing_->all().size(); --budget) {
-    const Sighting& socket = listing_->all()[counted_++];
+    const SocketEntry& socket = listing_->all()[counted_++];
     count(hash_flow(tables_.key, socket.flow), state_of(socket));
   }
   if (counted_ < listing_->all().size()) return;
@@ -196,7 +196,7 @@ void Claims::count_some(size_t& budget) {
 
 void Claims::find_missing() {
   for (auto& [hash, entry] : entries_) {
-    if (entry.heard_in == census_ || entry.state == State::gone) continue;
+    if (entry.heard_in == socket_dump_ || entry.state == State::gone) continue;
     if (counts(entry.state)) enter(entry, State::unheard);
     if (++entry.misses >= misses_until_gone) missing_.push_back(hash);
   }
@@ -208,9 +208,9 @@ void Claims::retire_some(size_t& budget, Instant now) {
     std::ranges::pop_heap(missing_, std::greater());
     const uint64_t hash = missing_.back();
     Entry& entry = entries_.at(hash);
-    if (entry.heard_in == census_) continue;  // A notice has come since.
+    if (entry.heard_in == socket_dump_) continue;  // A notice has come since.
     if (entry.state == State::unheard) {
-      keep_for_phone(hash, entry, now + time_to_tell_phone);
+      keep_for_client(hash, entry, now + time_to_tell_client);
     } else {
       log_.release(claim_for(hash));
       entries_.erase(hash);
@@ -275,9 +275,9 @@ std::optional<Bytes> Claims::store(Instant now) {
     if (notice.kind == Notice::Kind::answered)
       write_record(bytes, bucket_of(hash_flow(tables_.key, notice.flow)), after_reboot);
   }
-  // Those that are closing too: a reboot can come before the phone hears of it, or after its 5-tuple is used again.
+  // Those that are closing too: a reboot can come before the client hears of it, or after its 5-tuple is used again.
   for (const auto& [hash, entry] : entries_) {
-    if (entry.state != State::gone) write_record(bytes, hash, seconds_in(time_to_tell_phone));
+    if (entry.state != State::gone) write_record(bytes, hash, seconds_in(time_to_tell_client));
   }
   for (const Gone& gone : gone_) {
     if (gone.until > now && is_still_gone(gone)) write_record(bytes, gone.hash, seconds_in(gone.until - now));

@@ -12,18 +12,18 @@
 
 namespace hover {
 
-inline constexpr Duration time_to_tell_phone = 1h;
+inline constexpr Duration time_to_tell_client = 1h;
 
 // Makes one file of two that Claims::store() gave. Either may be cut short or damaged.
 [[nodiscard]] Bytes join_stored_claims(ByteView earlier, ByteView later);
 
 // Decides what a gate claims, so that balancers know whom to ask. It holds only hashes, and no packet is judged by it.
 //
-// A connection is claimed from its notice, and a census of the kernel's sockets corrects the list. One that may have
-// ended without its phone's knowing stays claimed for an hour, so that the phone can be told. So do the buckets of the
-// latest handshakes, which a reboot may have cut short.
+// A connection is claimed from its notice, and a socket dump of the kernel's sockets corrects the list. One that may
+// have ended without its client's knowing stays claimed for an hour, so that the client can be told. So do the buckets
+// of the latest handshakes, which a reboot may have cut short.
 //
-// On a dense backend, taking in the stored claims or a census is seconds of work. So it is done in steps of a few
+// On a dense backend, taking in the stored claims or a socket dump is seconds of work. So it is done in steps of a few
 // milliseconds: call work() for as long as is_busy().
 class Claims {
  public:
@@ -37,11 +37,11 @@ class Claims {
 
   // Call the first before the kernel is asked, since the answer says nothing of the notices that come meanwhile.
   // The last one must have been taken in by then.
-  void begin_census() { ++census_; }
-  void finish_census(const Census& census, Instant now);
+  void begin_socket_dump() { ++socket_dump_; }
+  void finish_socket_dump(const SocketDump& socket_dump, Instant now);
 
   // Whether it counts a socket that was away, and whose time for that is up.
-  [[nodiscard]] bool needs_census(Instant now) const { return now >= recount_at_; }
+  [[nodiscard]] bool needs_socket_dump(Instant now) const { return now >= recount_at_; }
 
   [[nodiscard]] bool is_busy() const { return !unloaded_.empty() || listing_ || !missing_.empty(); }
   void work(Instant now);
@@ -64,13 +64,13 @@ class Claims {
  private:
   enum class State : uint8_t {
     open,
-    half_closed,  // It counts as open, and its phone knows that the server has no more to send.
-    closing,      // Its phone knows.
-    unheard,      // Its phone may not know.
+    half_closed,  // It counts as open, and its client knows that the server has no more to send.
+    closing,      // Its client knows.
+    unheard,      // Its client may not know.
     gone,         // The same, and it is in `gone_`.
   };
   struct Entry {
-    uint32_t heard_in = 0;  // The census that was the latest to begin when it was last heard of.
+    uint32_t heard_in = 0;  // The socket dump that was the latest to begin when it was last heard of.
     State state = State::closing;
     uint8_t misses = 0;
   };
@@ -82,7 +82,7 @@ class Claims {
 
   [[nodiscard]] static bool counts(State state) { return state == State::open || state == State::half_closed; }
   [[nodiscard]] static State state_after(Notice::Kind kind, State before);
-  [[nodiscard]] static State state_of(const Sighting& socket);
+  [[nodiscard]] static State state_of(const SocketEntry& socket);
 
   // Each of these three handles up to `budget` claims, and takes those from it.
   void load_some(size_t& budget, Instant now);
@@ -93,22 +93,22 @@ class Claims {
   Entry& find_or_claim(FlowHash hash);
   void note_unstored(uint64_t hash, uint16_t seconds);
   void enter(Entry& entry, State state);
-  void keep_for_phone(uint64_t hash, Entry& entry, Instant until);
+  void keep_for_client(uint64_t hash, Entry& entry, Instant until);
   [[nodiscard]] bool is_still_gone(const Gone& gone) const;
   void follow_buckets();
 
   GateTables& tables_;
   ClaimLog log_;
   absl::flat_hash_map<uint64_t, Entry> entries_;
-  absl::flat_hash_map<uint64_t, Instant> away_since_;  // Since the first census that found it so.
+  absl::flat_hash_map<uint64_t, Instant> away_since_;  // Since the first socket dump that found it so.
   std::deque<Gone> gone_;
   size_t most_gone_;
   std::map<uint16_t, std::vector<uint64_t>> unloaded_;  // Stored hashes, by the seconds for which to claim them.
-  std::optional<Census> listing_;                       // The census that is being taken in,
+  std::optional<SocketDump> listing_;                   // The socket dump that is being taken in,
   size_t counted_ = 0;                                  // and how far that has got.
   std::vector<uint64_t> missing_;  // Those that it has shown to be gone. As a heap, their order is reproducible.
   std::vector<uint64_t> buckets_ = std::vector<uint64_t>(AnsweredBuckets::words);  // The bits that are claimed.
-  uint32_t census_ = 0;
+  uint32_t socket_dump_ = 0;
   uint32_t open_ = 0;
   uint32_t most_open_ = 0;
   Bytes additions_;

@@ -1,12 +1,12 @@
 #pragma once
 
 #include "fleet/base/time.hpp"
-#include "gate/claims/census.hpp"
+#include "gate/claims/socket_dump.hpp"
 #include "gate/placement/held_addresses.hpp"
 
 namespace hover {
 
-// Aborts connections, perhaps on other threads. The server gets an error, and the kernel sends the phone a RST.
+// Aborts connections, perhaps on other threads. The server gets an error, and the kernel sends the client a RST.
 class Closer {
  public:
   // Enough to keep every thread busy from one tick to the next, and few enough to be done before a word lapses.
@@ -15,7 +15,7 @@ class Closer {
   virtual ~Closer() = default;
 
   // Any that it has not reached by `until` are spared.
-  virtual void close(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until) = 0;
+  virtual void close(const HeldAddresses& held, std::span<const SocketEntry> sockets, Instant until) = 0;
   // Spares all that are left. None is closed after this returns.
   virtual void stop() = 0;
 

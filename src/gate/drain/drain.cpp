@@ -15,8 +15,8 @@ void Drain::follow(uint64_t drain) {
   if (std::exchange(drain_, drain) == drain) return;
   ticks_ = 0;
   count_at_ = {};
-  must_close_ = opens_nothing_ = census_is_final_ = false;
-  empty_censuses_ = 0;
+  must_close_ = opens_nothing_ = socket_dump_is_final_ = false;
+  empty_socket_dumps_ = 0;
   awaited_ = 0;
   doomed_.stop();
 }
@@ -47,10 +47,10 @@ void Drain::forget_handshakes() {
   for (SynRow& row : std::span(gate_.syn_rows(), gate_.layout.rows)) row.clear();
 }
 
-void Drain::finish_census(const Census& census) {
-  if (!census_is_final_) return;
-  empty_censuses_ = census.is_empty() ? empty_censuses_ + 1 : 0;
-  if (!is_closing()) doomed_.fill(census);
+void Drain::finish_socket_dump(const SocketDump& socket_dump) {
+  if (!socket_dump_is_final_) return;
+  empty_socket_dumps_ = socket_dump.is_empty() ? empty_socket_dumps_ + 1 : 0;
+  if (!is_closing()) doomed_.fill(socket_dump);
 }
 
 }  // namespace hover

@@ -22,13 +22,15 @@ class Drain {
 
   void note_answered(const Flow& flow) { syns_.note_answered(flow); }
 
-  void begin_census() { census_is_final_ = opens_nothing_; }
-  void finish_census(const Census& census);
+  void begin_socket_dump() { socket_dump_is_final_ = opens_nothing_; }
+  void finish_socket_dump(const SocketDump& socket_dump);
   // So many sockets are away after the deadline. Each is to be closed as soon as it is restored.
   void watch_for(size_t sockets) { awaited_ = sockets; }
 
-  // Whether another census could end it.
-  [[nodiscard]] bool needs_census() const { return opens_nothing_ && (!is_empty() || awaited_ != 0) && !is_closing(); }
+  // Whether another socket dump could end it.
+  [[nodiscard]] bool needs_socket_dump() const {
+    return opens_nothing_ && (!is_empty() || awaited_ != 0) && !is_closing();
+  }
   [[nodiscard]] bool must_close() const { return must_close_; }
   [[nodiscard]] bool is_closing() const { return must_close_ && (doomed_.waiting() != 0 || doomed_.pending() != 0); }
   [[nodiscard]] bool may_hold_connections() const { return drain_ != 0 && !is_empty() && handshakes_ == 0; }
@@ -39,7 +41,7 @@ class Drain {
 
  private:
   // A listing can skip a socket when others come and go beside it.
-  [[nodiscard]] bool is_empty() const { return empty_censuses_ >= 2; }
+  [[nodiscard]] bool is_empty() const { return empty_socket_dumps_ >= 2; }
   void count_handshakes();
   void forget_handshakes();
 
@@ -52,8 +54,8 @@ class Drain {
   Instant count_at_;
   bool must_close_ = false;
   bool opens_nothing_ = false;
-  bool census_is_final_ = false;
-  uint32_t empty_censuses_ = 0;
+  bool socket_dump_is_final_ = false;
+  uint32_t empty_socket_dumps_ = 0;
   size_t awaited_ = 0;
   ClosingQueue doomed_;  // It is filled before the deadline, since listing a dense backend takes seconds.
 };

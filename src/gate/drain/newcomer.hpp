@@ -1,8 +1,8 @@
 #pragma once
 
-#include "gate/claims/census.hpp"
-#include "gate/placement/held_addresses.hpp"
+#include "gate/claims/socket_dump.hpp"
 #include "gate/notes.hpp"
+#include "gate/placement/held_addresses.hpp"
 #include "gate/standing.hpp"
 
 namespace hover {
@@ -11,7 +11,7 @@ namespace hover {
 // no order that it finds on arrival ends them (journal/bugs/second_migration_resets_phones.md). It is a newcomer until
 // each of its addresses has been empty, the fleet has counted it as active, or it is given another drain.
 //
-// Call follow() once the tables have the addresses of the member's set, and tell it of every census.
+// Call follow() once the tables have the addresses of the member's set, and tell it of every socket dump.
 class Newcomer {
  public:
   Newcomer(const GateView& gate, GateNotes& notes) : gate_(gate), is_new_(notes.is_newcomer) {}
@@ -23,15 +23,15 @@ class Newcomer {
     is_new_ = !member.is_active() && drain == drain_found_ && !has_every_address(found_empty_);
   }
 
-  [[nodiscard]] bool needs_census() const { return is_new_ && drain_found_ && !has_every_address(counted_); }
-  void begin_census() { being_counted_ = is_new_ ? HeldAddresses(gate_).all() : std::vector<Address>(); }
-  void finish_census(const Census& census) {
+  [[nodiscard]] bool needs_socket_dump() const { return is_new_ && drain_found_ && !has_every_address(counted_); }
+  void begin_socket_dump() { being_counted_ = is_new_ ? HeldAddresses(gate_).all() : std::vector<Address>(); }
+  void finish_socket_dump(const SocketDump& socket_dump) {
     counted_ = being_counted_;
-    if (census.is_empty()) found_empty_ = counted_;
+    if (socket_dump.is_empty()) found_empty_ = counted_;
   }
 
   [[nodiscard]] bool is_new() const { return is_new_; }
-  [[nodiscard]] bool holds_drain() const { return is_new_ && drain_found_ && !needs_census(); }
+  [[nodiscard]] bool holds_drain() const { return is_new_ && drain_found_ && !needs_socket_dump(); }
 
  private:
   [[nodiscard]] bool has_every_address(const std::optional<std::vector<Address>>& listed) const {

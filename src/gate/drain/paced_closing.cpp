@@ -46,20 +46,20 @@ void PacedClosing::tick(Duration elapsed, Instant now) {
   rebalance_.tick(elapsed, shut_doors_);
 }
 
-void PacedClosing::finish_census(const Census& census) {
-  const auto is_spared = [&](const Sighting& socket) { return shut_doors_.contains(door_key(socket.flow)); };
-  spared_ = shut_doors_.empty() ? 0 : std::ranges::count_if(census.live(), is_spared);
+void PacedClosing::finish_socket_dump(const SocketDump& socket_dump) {
+  const auto is_spared = [&](const SocketEntry& socket) { return shut_doors_.contains(door_key(socket.flow)); };
+  spared_ = shut_doors_.empty() ? 0 : std::ranges::count_if(socket_dump.live(), is_spared);
   has_new_doors_ = false;
-  if (!census_has_silences_) return;
-  spread_.finish_census(census);
-  rebalance_.finish_census(census);
+  if (!socket_dump_has_silences_) return;
+  spread_.finish_socket_dump(socket_dump);
+  rebalance_.finish_socket_dump(socket_dump);
 }
 
 void PacedClosing::note_ended(const Flow& flow) {
   if (spared_ != 0 && shut_doors_.contains(door_key(flow))) --spared_;
 }
 
-// The pace is worked out afresh from what is left, so it allows for phones that hang up, and for restarts and outages.
+// The pace is worked out afresh from what is left, so it allows for clients that hang up, and for restarts and outages.
 std::optional<Pace> PacedClosing::pace_of_spread(Instant now) const {
   const Instant until = member_.spread_until(now);
   if (now >= until) return std::nullopt;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "gate/standing.hpp"
 #include "gate/drain/thinning.hpp"
+#include "gate/standing.hpp"
 
 namespace hover {
 
@@ -12,7 +12,8 @@ namespace hover {
 class PacedClosing {
  public:
   // `seeker` is its own, for rebalances.
-  PacedClosing(const Member& member, WordSeeker seeker, const GateView& gate, Claims& claims, Host& host, uint64_t seed)
+  PacedClosing(const Member& member, PermitSeeker seeker, const GateView& gate, Claims& claims, Host& host,
+               uint64_t seed)
       : member_(member),
         seeker_(std::move(seeker)),
         spread_(gate, claims, host, seed),
@@ -23,13 +24,13 @@ class PacedClosing {
   void follow(bool may_close, Instant now);
   void tick(Duration elapsed, Instant now);
 
-  [[nodiscard]] bool needs_census() const {
-    return has_new_doors_ || spread_.needs_census() || rebalance_.needs_census();
+  [[nodiscard]] bool needs_socket_dump() const {
+    return has_new_doors_ || spread_.needs_socket_dump() || rebalance_.needs_socket_dump();
   }
-  void begin_census() { census_has_silences_ = spread_.is_at_work() || rebalance_.is_at_work(); }
-  // Whether the census that has begun must say how long each socket has been silent.
-  [[nodiscard]] bool wants_silences() const { return census_has_silences_; }
-  void finish_census(const Census& census);
+  void begin_socket_dump() { socket_dump_has_silences_ = spread_.is_at_work() || rebalance_.is_at_work(); }
+  // Whether the socket dump that has begun must say how long each socket has been silent.
+  [[nodiscard]] bool wants_silences() const { return socket_dump_has_silences_; }
+  void finish_socket_dump(const SocketDump& socket_dump);
 
   void note_ended(const Flow& flow);
 
@@ -47,16 +48,16 @@ class PacedClosing {
   [[nodiscard]] bool is_overfull(Instant now) const { return now < overfull_until_ && member_.is_active(); }
 
   const Member& member_;
-  WordSeeker seeker_;
+  PermitSeeker seeker_;
   Thinning spread_;
   Thinning rebalance_;
   SharedServices services_;
-  absl::flat_hash_set<uint64_t> shut_doors_;  // Of those. A phone there could not dial again.
-  bool has_new_doors_ = false;                // Since the last census.
+  absl::flat_hash_set<uint64_t> shut_doors_;  // Of those. A client there could not dial again.
+  bool has_new_doors_ = false;                // Since the last socket dump.
   uint32_t spared_ = 0;
   Ipv4 rebalancer_;  // The controller whose rebalance it takes part in.
   Instant overfull_until_ = Instant::min();
-  bool census_has_silences_ = false;
+  bool socket_dump_has_silences_ = false;
 };
 
 }  // namespace hover

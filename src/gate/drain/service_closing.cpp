@@ -20,10 +20,11 @@ void for_each_held_door(const Services& services, const HeldAddresses& held, con
   }
 }
 
-std::vector<Sighting> sockets_at(std::span<const uint64_t> doors, const Census& census) {
-  std::vector<Sighting> found;
-  std::ranges::copy_if(census.live(), std::back_inserter(found),
-                       [&](const Sighting& socket) { return std::ranges::count(doors, door_key(socket.flow)) != 0; });
+std::vector<SocketEntry> sockets_at(std::span<const uint64_t> doors, const SocketDump& socket_dump) {
+  std::vector<SocketEntry> found;
+  std::ranges::copy_if(socket_dump.live(), std::back_inserter(found), [&](const SocketEntry& socket) {
+    return std::ranges::count(doors, door_key(socket.flow)) != 0;
+  });
   return found;
 }
 
@@ -69,13 +70,13 @@ void ServiceClosing::tick(Duration elapsed, Instant now) {
   doomed_.note_closed();
 }
 
-void ServiceClosing::finish_census(const Census& census) {
-  if (!needs_census()) return;
-  std::vector<Sighting> left = sockets_at(doors_, census);
+void ServiceClosing::finish_socket_dump(const SocketDump& socket_dump) {
+  if (!needs_socket_dump()) return;
+  std::vector<SocketEntry> left = sockets_at(doors_, socket_dump);
   wanted_ = name_;
   for (auto owed = owed_.begin(); left.empty() && owed != owed_.end();) {
     wanted_ = owed->first;
-    left = sockets_at({&owed->second, 1}, census);
+    left = sockets_at({&owed->second, 1}, socket_dump);
     if (left.empty()) owed = owed_.erase(owed);
   }
   remember_doors();

@@ -10,10 +10,10 @@ namespace hover {
 // Resets the connections that are left when a service's removal reaches its deadline. The controllers time that, and
 // say so in the signed set. But the set may be old and the removal called off, so this also needs a quorum's fresh
 // word. A gate that has missed all of that closes them once the set has the service's doors as former ones. It does so
-// only for doors that it saw go, and only until they are empty, since another balancer may bring phones there later. A
+// only for doors that it saw go, and only until they are empty, since another balancer may bring clients there later. A
 // service that merely vanishes from the set loses nothing.
 //
-// Call follow() and tick() at each tick, and tell it of every census.
+// Call follow() and tick() at each tick, and tell it of every socket dump.
 class ServiceClosing {
  public:
   using Confirm = std::function<Instant(uint64_t services, Instant now)>;  // See Member::confirm_closing().
@@ -25,8 +25,8 @@ class ServiceClosing {
   void tick(Duration elapsed, Instant now);
 
   // A handshake that was under way may open a socket late, so it looks for as long as the service is closing.
-  [[nodiscard]] bool needs_census() const { return (!doors_.empty() || !owed_.empty()) && !is_closing(); }
-  void finish_census(const Census& census);
+  [[nodiscard]] bool needs_socket_dump() const { return (!doors_.empty() || !owed_.empty()) && !is_closing(); }
+  void finish_socket_dump(const SocketDump& socket_dump);
 
   [[nodiscard]] bool is_closing() const { return (has_word_ && doomed_.waiting() != 0) || doomed_.pending() != 0; }
   [[nodiscard]] uint64_t closed() const { return doomed_.closed(); }

@@ -26,8 +26,8 @@ void Thinning::tick(Duration elapsed, const absl::flat_hash_set<uint64_t>& spare
                [&](const Flow& flow) { return claims_.is_open(flow) && !spared.contains(door_key(flow)); });
 }
 
-void Thinning::finish_census(const Census& census) {
-  if (pace_) queue_.fill(census);
+void Thinning::finish_socket_dump(const SocketDump& socket_dump) {
+  if (pace_) queue_.fill(socket_dump);
 }
 
 size_t Thinning::left() const {

@@ -17,7 +17,8 @@ struct Pace {
 
 // Closes open connections at an even pace, longest silent first. Paced drains and rebalances each have one.
 //
-// At each tick, call follow() and then tick(). While it is at work, give it each census that has the sockets' silences.
+// At each tick, call follow() and then tick(). While it is at work, give it each socket dump that has the sockets'
+// silences.
 class Thinning {
  public:
   // `seed` keeps gates that close less than one a tick from all doing so in the same tick.
@@ -27,10 +28,10 @@ class Thinning {
   void follow(const std::optional<Pace>& pace);
   // It leaves alone the connections at the `spared` doors, which are given by door_key().
   void tick(Duration elapsed, const absl::flat_hash_set<uint64_t>& spared = {});
-  void finish_census(const Census& census);
+  void finish_socket_dump(const SocketDump& socket_dump);
 
   [[nodiscard]] bool is_at_work() const { return pace_.has_value(); }
-  [[nodiscard]] bool needs_census() const { return surplus() != 0 && queue_.waiting() == 0; }
+  [[nodiscard]] bool needs_socket_dump() const { return surplus() != 0 && queue_.waiting() == 0; }
   // Whether more than one would fall due in that time.
   [[nodiscard]] bool would_bunch_in(Duration time) const { return pace_ && pace_->per_s * (time / 1.0s) > 1; }
   // The open connections that it has yet to hand over for closing.

@@ -48,7 +48,7 @@ void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
     probe(watched, index);
     judge_trial(watched, may_knock);
     watched.outcomes.note_queue_stands(watched.waited);
-    // A look shows the end of a fault that it can see, at once and at no phone's cost.
+    // A look shows the end of a fault that it can see, at once and at no client's cost.
     if (watched.ill()) watched.outcomes.forgive();
     const uint32_t served = watched.outcomes.served();
     watched.outcomes.tick([&](const Flow& flow) {
@@ -113,7 +113,7 @@ std::vector<uint32_t> Health::by_door(uint32_t (Outcomes::*count)() const) const
 // A busy server is slow to accept, but the oldest connection in its queue keeps changing.
 void Health::watch_queue(Watched& watched, bool may_knock) {
   const Address& service = watched.at.address;
-  // No phone has port 0, so this flow can only find a listener.
+  // No client has port 0, so this flow can only find a listener.
   const Address caller{service.head, service.tail ^ uint64_t{watched.caller} << 56};
   const QueueView queue = host_.queue(service, {caller, 0, watched.at.door.port});
   watched.listener = queue.listener;
@@ -186,11 +186,11 @@ std::vector<Ailment> Health::ailments() const {
 }
 
 // The kernel finds a listener for an address whether or not the host has it.
-GateFindings Health::findings(std::span<const Sounding> soundings) const {
+GateFindings Health::findings(std::span<const ReadinessProbe> readiness_probes) const {
   GateFindings found{.looks = looks_};
   found.is_on_trial = std::ranges::any_of(doors_, [](const Watched& one) { return one.trial_left != 0 && !one.ill(); });
-  for (size_t index = 0; index < soundings.size(); ++index) {
-    const auto& [address, port] = soundings[index];
+  for (size_t index = 0; index < readiness_probes.size(); ++index) {
+    const auto& [address, port] = readiness_probes[index];
     const bool has_listener = host_.queue(address, {address, 0, port}).listener != Listener::none;
     if (!has_listener || general_[address.is_ipv4() ? 0 : 1] == Ill::not_ready) found.unready |= 1U << index;
   }

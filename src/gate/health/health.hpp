@@ -4,13 +4,13 @@
 #include <optional>
 
 #include "fleet/set/pool_doors.hpp"
-#include "gate/host.hpp"
 #include "gate/health/outcomes.hpp"
+#include "gate/host.hpp"
 
 namespace hover {
 
-// Finds out, for each door of the gate's pool, whether a phone would be served there. A server that is well sees
-// nothing of it, unless it is both busy and without phones.
+// Finds out, for each door of the gate's pool, whether a client would be served there. A server that is well sees
+// nothing of it, unless it is both busy and without clients.
 //
 // Time is counted in calls of examine(), which should come every 100 ms. So a pause of the whole host blames nobody.
 class Health {
@@ -20,12 +20,13 @@ class Health {
   // `may_knock` says that the gate may open a connection of its own to a server that may be frozen.
   void examine(std::span<const PoolDoor> doors, bool may_knock);
 
-  // While phones come, they show whether they are served. `is_new` says that the notice is a connection's first.
+  // While clients come, they show whether they are served. `is_new` says that the notice is a connection's first.
   void take(const Notice& notice, bool is_new);
   void note_dropped(const Flow& flow);
-  // A balancer says that these doors serve far fewer phones than the pool's. Each has the bit of its place in served().
+  // A balancer says that these doors serve far fewer clients than the pool's. Each has the bit of its place in
+  // served().
   void note_behind(uint32_t doors, uint32_t left_behind);
-  // Whatever kept that family's phones from being served may be over.
+  // Whatever kept that family's clients from being served may be over.
   void forgive(bool ipv6);
 
   // What ails every door of each family, if anything does.
@@ -34,7 +35,7 @@ class Health {
   [[nodiscard]] std::vector<Ailment> ailments() const;
   [[nodiscard]] bool serves_any() const { return ailments().size() < doors_.size(); }
   [[nodiscard]] bool listens() const;
-  // Running counts of the phones that were served: for each port, those of IPv4 and then those of IPv6.
+  // Running counts of the clients that were served: for each port, those of IPv4 and then those of IPv6.
   [[nodiscard]] std::vector<uint32_t> served() const { return by_door(&Outcomes::served); }
   // The same for those that may have been. Empty if there have been none.
   [[nodiscard]] std::vector<uint32_t> maybe_served() const;
@@ -43,7 +44,7 @@ class Health {
   // At all the doors that it has ever had.
   [[nodiscard]] uint64_t ever_served() const { return ever_served_; }
   // What it can tell a controller, which may ask about doors that the gate does not have.
-  [[nodiscard]] GateFindings findings(std::span<const Sounding> soundings) const;
+  [[nodiscard]] GateFindings findings(std::span<const ReadinessProbe> readiness_probes) const;
   // Whether these are the doors that it last examined.
   [[nodiscard]] bool watches(std::span<const PoolDoor> doors) const;
 
@@ -73,7 +74,7 @@ class Health {
   [[nodiscard]] std::vector<uint32_t> by_door(uint32_t (Outcomes::*count)() const) const;
   [[nodiscard]] Watched* find(Door door);
   [[nodiscard]] Watched* door_of(const Flow& flow) {
-    return find({flow.service_port, !flow.phone.is_ipv4(), flow.called});
+    return find({flow.service_port, !flow.client.is_ipv4(), flow.called});
   }
   void watch_queue(Watched& watched, bool may_knock);
   static void judge_trial(Watched& watched, bool is_active);

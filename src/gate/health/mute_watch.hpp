@@ -6,9 +6,9 @@ namespace hover {
 
 // Judges whether one door's SYN-ACKs are being lost.
 //
-// Anyone can leave SYNs unfinished, but cannot stop other phones from finishing theirs. So a door is judged against its
-// own past. It is mute if SYNs come about as usual and far fewer handshakes finish. In a flood, it is mute only if none
-// at all has finished for far longer than is usual.
+// Anyone can leave SYNs unfinished, but cannot stop other clients from finishing theirs. So a door is judged against
+// its own past. It is mute if SYNs come about as usual and far fewer handshakes finish. In a flood, it is mute only if
+// none at all has finished for far longer than is usual.
 //
 // Time is counted in calls of tick(), which should come every 100 ms.
 class MuteWatch {
@@ -32,7 +32,7 @@ class MuteWatch {
     double ticks_since_answer = 0;  // To its first SYN.
   };
 
-  // The latest phones. Each counts for less as others come.
+  // The latest clients. Each counts for less as others come.
   struct Recent {
     double answered = 0;
     double finished = 0;

@@ -7,11 +7,11 @@
 namespace hover {
 namespace {
 
-// Counts halve in 35 s, or in 0.7 s while there are phones enough to judge by.
+// Counts halve in 35 s, or in 0.7 s while there are clients enough to judge by.
 constexpr double kept_of_few = 0.998;
 constexpr double kept_of_many = 0.9;
 constexpr double many = 32;
-constexpr double least_failures = 3.5;  // Four phones, which have faded a little.
+constexpr double least_failures = 3.5;  // Four clients, which have faded a little.
 
 // Any server may fall behind for a moment in a storm. It is slow once its queue has stood for 2 s of the last five.
 constexpr uint32_t ticks_of_a_stand = 2;
@@ -103,7 +103,7 @@ void Outcomes::tick(absl::FunctionRef<bool(const Flow&)> is_unanswered) {
     const size_t in_doubt = is_one_way ? std::ranges::count_if(lasted, is_unanswered) : 0;
     in_doubt_ += in_doubt;
     if (!lasted.empty()) {
-      const auto order = [](const Flow& flow) { return std::pair(flow.phone_port, flow.phone.tail); };
+      const auto order = [](const Flow& flow) { return std::pair(flow.client_port, flow.client.tail); };
       const bool is_answered = !is_unanswered(std::ranges::min(lasted, {}, order));
       answered_share_ = std::lerp(answered_share_, is_answered ? 1.0 : 0.0, weight_of_a_sample);
     }

@@ -11,12 +11,12 @@
 
 namespace hover {
 
-// Follows what becomes of the phones that come to one door, and shuts the door for a while if they are not served.
+// Follows what becomes of the clients that come to one door, and shuts the door for a while if they are not served.
 //
-// That needs two things. A balancer must have found that it serves far fewer than its pool (balancer/health/laggards.hpp).
-// And most of the phones that it took must have failed through this host's own doing, so a backend is not blamed for
-// being sent few, or fakes, or monitors. Afterwards it gets SYNs on trial, which the same two things end. It stays shut
-// for longer each time.
+// That needs two things. A balancer must have found that it serves far fewer than its pool
+// (balancer/health/laggards.hpp). And most of the clients that it took must have failed through this host's own doing,
+// so a backend is not blamed for being sent few, or fakes, or monitors. Afterwards it gets SYNs on trial, which the
+// same two things end. It stays shut for longer each time.
 //
 // Time is counted in calls of tick(), which should come every 100 ms.
 class Outcomes {
@@ -26,9 +26,9 @@ class Outcomes {
   // The rest count only for connections that have just opened.
   void note_dropped(const Flow& flow);
   void note_hung_up(const Flow& flow);
-  // The phone left without a word, as a health check does, so it was neither served nor failed.
+  // The client left without a word, as a health check does, so it was neither served nor failed.
   void note_unused(const Flow& flow);
-  // The server has accepted nobody for this many ticks, although phones wait.
+  // The server has accepted nobody for this many ticks, although clients wait.
   void note_queue_stands(uint32_t ticks);
 
   // A balancer says that this door is far behind its pool. If it `is_left_behind`, as in Laggards, unfinished
@@ -50,7 +50,7 @@ class Outcomes {
  private:
   static constexpr size_t ticks_until_served = 3;
 
-  // The latest phones. Each counts for less as it ages, and as others come.
+  // The latest clients. Each counts for less as it ages, and as others come.
   struct Recent {
     double opened = 0;
     double dropped = 0;

@@ -26,7 +26,7 @@ class HeldAddresses {
   // None if the host lacks it.
   [[nodiscard]] Address address_for(const Flow& flow) const {
     const auto found = std::ranges::find_if(all_, [&](const Address& address) {
-      return address.is_ipv4() == flow.phone.is_ipv4() && called_at(address) == flow.called;
+      return address.is_ipv4() == flow.client.is_ipv4() && called_at(address) == flow.called;
     });
     return found != all_.end() ? *found : Address{};
   }
@@ -45,7 +45,7 @@ class HeldAddresses {
   if (flow.called == 0) return gate.tables->service.address_for(flow);
   const ServiceTable& table = *gate.services;
   const auto is_called = [&](const Address& address) {
-    return address && address.is_ipv4() == flow.phone.is_ipv4() && called_name(address) == flow.called;
+    return address && address.is_ipv4() == flow.client.is_ipv4() && called_name(address) == flow.called;
   };
   const auto named =
       std::ranges::equal_range(table.known, table.known + table.known_count, flow.called, {}, called_name);

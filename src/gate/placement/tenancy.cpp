@@ -45,7 +45,7 @@ Tenancy::Tenancy(const GateView& gate, Host& host) : gate_(gate), table_(*gate.s
     if (key != 0) doors.push_back({static_cast<uint16_t>(key), is_ipv6_door(key), static_cast<uint32_t>(key >> 32)});
   }
   for (const Door door : doors) {
-    const Address address = address_for(gate, {.phone = probe_flow(!door.ipv6, 0).phone, .called = door.called});
+    const Address address = address_for(gate, {.client = probe_flow(!door.ipv6, 0).client, .called = door.called});
     if (doors_.size() < max_probes) doors_.push_back({door, address, static_cast<uint32_t>(doors_.size())});
   }
 }
@@ -173,19 +173,19 @@ size_t Tenancy::lacking_places() const {
 }
 
 // If places are lacking, the oldest addresses go without lingering, unless a socket is known to be away.
-void Tenancy::finish_census(const Census& census, Instant now) {
+void Tenancy::finish_socket_dump(const SocketDump& socket_dump, Instant now) {
   if (leftovers_.empty()) return;
   for (Leftover& leftover : leftovers_) {
     const uint32_t called = called_at(gate_.tables->service, leftover.address);
-    const bool has_phones = std::ranges::any_of(census.all(), [&](const Sighting& socket) {
-      return socket.flow.called == called && socket.flow.phone.is_ipv4() == leftover.address.is_ipv4();
+    const bool has_clients = std::ranges::any_of(socket_dump.all(), [&](const SocketEntry& socket) {
+      return socket.flow.called == called && socket.flow.client.is_ipv4() == leftover.address.is_ipv4();
     });
-    const bool is_used = has_phones || contains(census.self_called, leftover.address);
+    const bool is_used = has_clients || contains(socket_dump.self_called, leftover.address);
     leftover.empty_since = is_used ? std::nullopt : std::optional(leftover.empty_since.value_or(now));
   }
   const uint64_t clock_ms = host_.clock_ms();
   const uint64_t oldest_ms = age_of_oldest_handshake_ms(gate_, clock_ms);
-  size_t lacking = census.live().empty() && !census.moving.empty() ? 0 : lacking_places();
+  size_t lacking = socket_dump.live().empty() && !socket_dump.moving.empty() ? 0 : lacking_places();
   std::ranges::stable_sort(leftovers_, {}, &Leftover::shut_at_ms);
   const auto may_go = [&](const Leftover& leftover) {
     if (!leftover.empty_since || clock_ms - leftover.shut_at_ms <= oldest_ms + shutting_ms) return false;

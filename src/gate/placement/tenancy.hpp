@@ -13,7 +13,7 @@ namespace hover {
 // connection (journal/one-gate-many-services.md). It also says which of the host's own calls to those addresses are for
 // other backends.
 //
-// Call follow() at each tick, and give it every census.
+// Call follow() at each tick, and give it every socket dump.
 class Tenancy {
  public:
   // An address with no door stays until it has had no socket for this long, since one may be away, being moved.
@@ -23,9 +23,9 @@ class Tenancy {
 
   // `is_cut_off` says that the gate may have missed a split.
   void follow(const SharedServices& services, const std::string& pool, bool is_active = true, bool is_cut_off = false);
-  void finish_census(const Census& census, Instant now);
+  void finish_socket_dump(const SocketDump& socket_dump, Instant now);
   // Whether a door waits for another address to give up its place.
-  [[nodiscard]] bool needs_census() const { return lacking_places() != 0; }
+  [[nodiscard]] bool needs_socket_dump() const { return lacking_places() != 0; }
 
   // Those that it should serve, even if the host has yet to get their addresses.
   [[nodiscard]] const std::vector<PoolDoor>& doors() const { return doors_; }

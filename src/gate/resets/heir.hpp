@@ -5,22 +5,22 @@
 
 #include <ranges>
 
-#include "gate/resets/clearances.hpp"
+#include "gate/drain/permit_seeker.hpp"
 #include "gate/host.hpp"
+#include "gate/resets/reset_checks.hpp"
 #include "gate/resets/succession.hpp"
-#include "gate/drain/word_seeker.hpp"
 
 namespace hover {
 
-// Holds other gates' wills (gate/resets/testator.hpp), and resets their phones when their boots are over.
+// Holds other gates' wills (gate/resets/list_sender.hpp), and resets their clients when their boots are over.
 //
 // Silence only makes it ask. It sends a reset only while it has a quorum's fresh word that the backend has left the set
 // or has booted again. It asks about a removal while that boot is silent, or says that nobody polls it. It asks about a
 // reboot only while that boot is silent, and the gate that now has the address is on the same machine.
-// A phone that has not spoken is reset only once a balancer has cleared its 5-tuple.
+// A client that has not spoken is reset only once a balancer has cleared its 5-tuple.
 class Heir {
  public:
-  // `secret` is as for WordSeeker.
+  // `secret` is as for PermitSeeker.
   Heir(FleetConfig config, const GateView& gate, Host& host, Channel& channel, uint64_t secret)
       : config_(std::move(config)),
         gate_(gate),
@@ -30,7 +30,7 @@ class Heir {
         secret_(secret) {}
 
   void handle(const Received& received, std::span<const VerifyingKey> keys, Instant now);
-  // A segment that no live gate owns. Its phone is reset if it fits a line of an ended boot's will. If it is
+  // A segment that no live gate owns. Its client is reset if it fits a line of an ended boot's will. If it is
   // `tracked`, every member has denied it, and that boot's stamp or the line's 5-tuple is enough.
   void take(const Orphan& orphan);
   // For a datagram that the channel refused. That is all that comes from a host whose address a clone has taken.
@@ -48,13 +48,13 @@ class Heir {
 
   // One edition of a boot's will, and how far it has been carried out.
   struct Estate {
-    WordSeeker removal;  // Either of these ends the boot.
-    WordSeeker reboot;
-    Clearances clearances;
+    PermitSeeker removal;  // Either of these ends the boot.
+    PermitSeeker reboot;
+    ResetChecks reset_checks;
     Succession succession;
-    Will terms;  // The latest, without its amendments.
+    ConnectionList terms;  // The latest, without its amendments.
     uint64_t first_serial = 0;
-    std::deque<Bequest> lines;
+    std::deque<ListEntry> lines;
     size_t connections = 0;
     Duration silent_for{};  // Counted only while this process runs.
     Instant ask_at = Instant::min();
@@ -69,7 +69,7 @@ class Heir {
     double tellings_due = 0;
     Instant announce_at = Instant::min();
 
-    [[nodiscard]] const WordSeeker& word() const {
+    [[nodiscard]] const PermitSeeker& word() const {
       return removal.good_until() > reboot.good_until() ? removal : reboot;
     }
   };
@@ -80,17 +80,17 @@ class Heir {
   }
   [[nodiscard]] Instant host_time() const { return Instant{host_.clock_ms() * 1ms}; }
   // Null if there is no room.
-  [[nodiscard]] Estate* estate_for(const Boot& boot, const Will& will);
-  void take(Ipv4 from, const Will& will, Instant now);
+  [[nodiscard]] Estate* estate_for(const Boot& boot, const ConnectionList& will);
+  void take(Ipv4 from, const ConnectionList& will, Instant now);
   void take(Ipv4 from, const Successor& successor, Instant now);
   void note_poll(const Received& message, const Poll& poll, Instant now);
   void recall(const Received& message, const Lookup& question);
   void inquire(const Boot& boot, Estate& estate, Instant now);
   void index(Estate& estate) const;
   void announce(Estate& estate, const absl::btree_set<Ipv4>& balancers, Instant now);
-  [[nodiscard]] const Bequest* line_for(const Estate& estate, const Flow& flow) const;
+  [[nodiscard]] const ListEntry* line_for(const Estate& estate, const Flow& flow) const;
   void choose_lines(Estate& estate, Duration elapsed, Instant now);
-  void tell_phones(Estate& estate, size_t most, Instant now);
+  void tell_clients(Estate& estate, size_t most, Instant now);
   void reset(const Flow& flow, std::initializer_list<uint32_t> numbers);
 
   FleetConfig config_;

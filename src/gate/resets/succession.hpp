@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fleet/messages/will_messages.hpp"
+#include "fleet/messages/list_messages.hpp"
 
 namespace hover {
 
@@ -11,7 +11,7 @@ namespace hover {
 class Succession {
  public:
   // A will that was delayed, or that waited through a pause here, dates from when it was sent.
-  void hear(const Will& will, Instant now) {
+  void hear(const ConnectionList& will, Instant now) {
     const Duration since_last = static_cast<int32_t>(will.clock_ms - clock_ms_) * 1ms;
     if (will.clock_ms == 0 || (alive_at_ && since_last <= Duration{})) return;
     alive_at_ = alive_at_ ? std::min(now, *alive_at_ + since_last + since_last / drift_one_in) : now;

@@ -83,7 +83,7 @@ std::optional<RouteFacts> route_to_address(const Address& destination, const Add
   return read_route(netlink);
 }
 
-std::optional<RouteFacts> route_to_ipv6_phones(const Address& source) {
+std::optional<RouteFacts> route_to_ipv6_clients(const Address& source) {
   constexpr std::array<uint8_t, 16> example{0x20, 0x01, 0x0d, 0xb8, 0xff, 0xff};
   return route_to_address(Address::from_ipv6(example.data()), source);
 }

@@ -18,14 +18,14 @@ struct RouteFacts {
   uint32_t mtu = 0;     // If the route has one of its own.
 };
 
-// Stands for the phones when asking the kernel for a route: 203.0.113.1, which is reserved for examples.
-inline constexpr Ipv4 any_phone = {0xcb007101};
+// Stands for the clients when asking the kernel for a route: 203.0.113.1, which is reserved for examples.
+inline constexpr Ipv4 any_client = {0xcb007101};
 
 // How the kernel would reach `destination`, from `source` if that is given. Nothing if it has no route.
 [[nodiscard]] std::optional<RouteFacts> route_to(Ipv4 destination, Ipv4 source = {});
 
 [[nodiscard]] std::optional<RouteFacts> route_to_address(const Address& destination, const Address& source = {});
-[[nodiscard]] std::optional<RouteFacts> route_to_ipv6_phones(const Address& source = {});
+[[nodiscard]] std::optional<RouteFacts> route_to_ipv6_clients(const Address& source = {});
 
 // The device that has this address.
 [[nodiscard]] std::optional<std::string> device_with(Ipv4 address);

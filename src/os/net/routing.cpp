@@ -404,7 +404,7 @@ void DeviceRouting::capture_from(const SourceRule& rule, uint32_t table) {
   nlmsghdr* request = netlink_.begin(RTM_NEWROUTE, add_flags, route);
   mnl_attr_put_u32(request, RTA_TABLE, table);
   mnl_attr_put_u32(request, RTA_OIF, index_);
-  // Without a gateway, Linux makes a neighbour entry for each IPv6 phone, in one locked table that a flood can fill.
+  // Without a gateway, Linux makes a neighbour entry for each IPv6 client, in one locked table that a flood can fill.
   constexpr std::array<uint8_t, 16> link_local{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
   if (!source.is_ipv4()) mnl_attr_put(request, RTA_GATEWAY, link_local.size(), link_local.data());
   finish("add a route through");

@@ -61,7 +61,7 @@ struct DestroyRequest {
 
 // The socket is named by its cookie. By its 5-tuple alone, one that had just closed would leave the listener to be
 // found. An IPv4 request also finds a dual-stack socket.
-DestroyRequest request_to_destroy(const Address& service, const Sighting& socket, uint32_t number) {
+DestroyRequest request_to_destroy(const Address& service, const SocketEntry& socket, uint32_t number) {
   DestroyRequest request{{sizeof request, SOCK_DESTROY, NLM_F_REQUEST, number},
                          {.sdiag_family = static_cast<uint8_t>(service.is_ipv4() ? AF_INET : AF_INET6),
                           .sdiag_protocol = IPPROTO_TCP,
@@ -69,9 +69,9 @@ DestroyRequest request_to_destroy(const Address& service, const Sighting& socket
   inet_diag_sockid& id = request.body.id;
   id.idiag_if = socket.bound_device;
   id.idiag_sport = htons(socket.flow.service_port);
-  id.idiag_dport = htons(socket.flow.phone_port);
+  id.idiag_dport = htons(socket.flow.client_port);
   std::memcpy(id.idiag_src, service.data(), service.size());
-  std::memcpy(id.idiag_dst, socket.flow.phone.data(), socket.flow.phone.size());
+  std::memcpy(id.idiag_dst, socket.flow.client.data(), socket.flow.client.size());
   std::ranges::copy(socket.cookie, id.idiag_cookie);
   return request;
 }
@@ -80,9 +80,9 @@ DestroyRequest request_to_destroy(const Address& service, const Sighting& socket
 
 TcpSockets::TcpSockets() : netlink_(NETLINK_SOCK_DIAG) {}
 
-Census TcpSockets::list(const HeldAddresses& held, bool with_silences) {
+SocketDump TcpSockets::list(const HeldAddresses& held, bool with_silences) {
   const uint8_t extras = with_silences ? 1 << (INET_DIAG_INFO - 1) : 0;
-  std::vector<Sighting> sockets;
+  std::vector<SocketEntry> sockets;
   std::vector<Address> self_called;
   const std::vector<Address> hosts_own = host_addresses();
   for (const uint8_t family : {AF_INET, AF_INET6}) {
@@ -97,7 +97,7 @@ Census TcpSockets::list(const HeldAddresses& held, bool with_silences) {
       const Flow flow{address_in(family, socket.id.idiag_dst), ntohs(socket.id.idiag_dport),
                       ntohs(socket.id.idiag_sport), held.called_at(own)};
       if (!held.contains(own) || is_probe(flow)) return;
-      if (held.contains(flow.phone) || std::ranges::find(hosts_own, flow.phone) != hosts_own.end()) {
+      if (held.contains(flow.client) || std::ranges::find(hosts_own, flow.client) != hosts_own.end()) {
         if (is_live(socket) && std::ranges::count(self_called, own) == 0) self_called.push_back(own);
       } else {
         sockets.push_back({flow,
@@ -111,9 +111,9 @@ Census TcpSockets::list(const HeldAddresses& held, bool with_silences) {
     });
     if (error != 0) fail("list TCP sockets, which takes the tcp_diag kernel module", error);
   }
-  Census census(std::move(sockets));
-  census.self_called = std::move(self_called);
-  return census;
+  SocketDump socket_dump(std::move(sockets));
+  socket_dump.self_called = std::move(self_called);
+  return socket_dump;
 }
 
 std::vector<TcpSockets::Connection> TcpSockets::connections_on(uint16_t port) {
@@ -137,10 +137,10 @@ std::vector<TcpSockets::Connection> TcpSockets::connections_on(uint16_t port) {
   return found;
 }
 
-std::vector<Flow> TcpSockets::destroy(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until) {
+std::vector<Flow> TcpSockets::destroy(const HeldAddresses& held, std::span<const SocketEntry> sockets, Instant until) {
   std::vector<DestroyRequest> requests;
   requests.reserve(sockets.size());
-  for (const Sighting& socket : sockets)
+  for (const SocketEntry& socket : sockets)
     requests.push_back(request_to_destroy(held.address_for(socket.flow), socket, requests.size()));
   if (requests.empty()) return {};
   requests.back().header.nlmsg_flags |= NLM_F_ACK;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fleet/base/time.hpp"
-#include "gate/claims/census.hpp"
+#include "gate/claims/socket_dump.hpp"
 #include "gate/placement/held_addresses.hpp"
 #include "os/net/netlink.hpp"
 
@@ -25,13 +25,13 @@ class TcpSockets {
   TcpSockets();
 
   // All that are on those addresses, but for listeners. Their silences make the listing slower.
-  [[nodiscard]] Census list(const HeldAddresses& held, bool with_silences = false);
+  [[nodiscard]] SocketDump list(const HeldAddresses& held, bool with_silences = false);
 
   // Those that are established, and have this port at either end.
   [[nodiscard]] std::vector<Connection> connections_on(uint16_t port);
 
   // Aborts up to `most_destroyed` that list() gave, unless `until` has come. Returns those that were still there.
-  std::vector<Flow> destroy(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until);
+  std::vector<Flow> destroy(const HeldAddresses& held, std::span<const SocketEntry> sockets, Instant until);
 
  private:
   Netlink netlink_;

@@ -41,7 +41,7 @@ replication::SavedCopy StoreFolder::load(const ControlKey& key) {
   if (saved.damaged || (file.empty() && has_copy())) set_aside(".damaged");
   const std::optional<CopyMark> mark = decode<CopyMark>(read_or_nothing(mark_, max_mark_bytes));
   sealed_ = saved.sure = read_or_nothing(etcd_ / "seal", max_mark_bytes) == encode(boot_id()) && mark &&
-                         saved.charter.term >= mark->entered && saved.copy.held() >= mark->held;
+                         saved.term_record.term >= mark->entered && saved.copy.held() >= mark->held;
   return saved;
 }
 
@@ -82,7 +82,7 @@ void StoreFolder::write(const replication::DiskWrite& write) {
 void StoreFolder::leave_mark(const replication::Promise& promise) {
   try {
     if (!sealed_) fs::create_directories(mark_.parent_path());
-    replace_file_lazily(mark_, encode(CopyMark{promise.charter.term, promise.held}));
+    replace_file_lazily(mark_, encode(CopyMark{promise.term_record.term, promise.held}));
     if (std::exchange(sealed_, true)) return;
     fs::create_directories(etcd_);
     replace_file_lazily(etcd_ / "seal", encode(boot_id()));

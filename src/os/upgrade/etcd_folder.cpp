@@ -78,10 +78,10 @@ EtcdFolder::EtcdFolder(const fs::path& state_dir, const fs::path& runtime_dir)
 
 EtcdFolder::Survey EtcdFolder::survey() const {
   auto [member, chain] = read_etcd_data(data());
-  Survey survey{.member = member, .log = chain.position.log, .charter = charter()};
-  survey.cluster = survey.charter ? survey.charter->cluster : chain.position.cluster;
+  Survey survey{.member = member, .log = chain.position.log, .term_record = term_record()};
+  survey.cluster = survey.term_record ? survey.term_record->cluster : chain.position.cluster;
   const bool has_log = !wal_files(data()).empty();
-  if (!learner() && (has_log || survey.charter)) {
+  if (!learner() && (has_log || survey.term_record)) {
     survey.disk = (chain.intact || !has_log) && is_proven(survey) ? Disk::proven : Disk::unproven;
   }
   std::optional<Salvage> earlier = saved();
@@ -104,7 +104,7 @@ bool EtcdFolder::is_proven(const Survey& survey) const {
     const auto age =
         std::tie(seal->changed_s, seal->changed_ns) <=> std::tie(mark->seal.changed_s, mark->seal.changed_ns);
     const bool same_member =
-        mark->identity == survey.member || (survey.charter && mark->identity == survey.charter->cluster.token);
+        mark->identity == survey.member || (survey.term_record && mark->identity == survey.term_record->cluster.token);
     if (!same_member) return std::is_gt(age);
     return std::is_gteq(age) && survey.log.index >= mark->index &&
            (mark->log_folder == Digest{} || mark->log_folder == identify_log_folder(data()));
@@ -135,7 +135,7 @@ void EtcdFolder::break_seal() const { fs::remove(root_ / "seal"); }
 void EtcdFolder::clear(const Salvage& keep) const {
   if (keep.position.sequence > 0) replace_file(saved_, encode_checked(keep));
   break_seal();
-  if (!learner() && !charter() && !wal_files(data()).empty()) {
+  if (!learner() && !term_record() && !wal_files(data()).empty()) {
     const fs::path aside = fs::path(root_) += ".old";
     fs::remove_all(aside);
     fs::rename(root_, aside);
@@ -159,9 +159,13 @@ void EtcdFolder::set_learner(bool learner) const {
   sync_folder(root_);
 }
 
-std::optional<Charter> EtcdFolder::charter() const { return decode_checked<Charter>(read_small(root_ / "charter")); }
+std::optional<TermRecord> EtcdFolder::term_record() const {
+  return decode_checked<TermRecord>(read_small(root_ / "charter"));
+}
 
-void EtcdFolder::set_charter(const Charter& charter) const { replace_file(root_ / "charter", encode_checked(charter)); }
+void EtcdFolder::set_term_record(const TermRecord& term_record) const {
+  replace_file(root_ / "charter", encode_checked(term_record));
+}
 
 void EtcdFolder::settle() const {
   fs::remove(root_ / "charter");

@@ -18,7 +18,7 @@ class EtcdFolder {
     Disk disk = Disk::empty;
     uint64_t member = 0;  // etcd's id for it.
     LogEnd log;
-    std::optional<Charter> charter;  // Until its cluster has been seen to work.
+    std::optional<TermRecord> term_record;  // Until its cluster has been seen to work.
     Founding cluster;
     Salvage best;  // etcd's chain, or the one that clear() saved if that goes further.
   };
@@ -30,8 +30,8 @@ class EtcdFolder {
   // Reads all of it.
   [[nodiscard]] Survey survey() const;
 
-  // Vouches that the folder has all that the member has promised. It is `identity`, by etcd's id or by its charter's
-  // token, and its log has reached `index`.
+  // Vouches that the folder has all that the member has promised. It is `identity`, by etcd's id or by its term
+  // record's token, and its log has reached `index`.
   void seal(uint64_t identity, uint64_t index) const;
   void break_seal() const;
 
@@ -43,10 +43,10 @@ class EtcdFolder {
   [[nodiscard]] bool learner() const;
   void set_learner(bool learner) const;
 
-  [[nodiscard]] std::optional<Charter> charter() const;
-  void set_charter(const Charter& charter) const;
+  [[nodiscard]] std::optional<TermRecord> term_record() const;
+  void set_term_record(const TermRecord& term_record) const;
 
-  // The member has caught up with a cluster that works, so its charter and what clear() saved are of no more use.
+  // The member has caught up with a cluster that works, so its term record and what clear() saved are of no more use.
   void settle() const;
 
  private:

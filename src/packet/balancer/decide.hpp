@@ -2,8 +2,8 @@
 // threads, XDP and the simulation all run this same code. The file builds upward to decide_datagram().
 #pragma once
 
-#include "packet/balancer/paths/relay.hpp"
 #include "packet/balancer/floods/screen.hpp"
+#include "packet/balancer/paths/relay.hpp"
 #include "packet/balancer/tables.hpp"
 #include "packet/tcp/cookie.hpp"
 #include "packet/tcp/offer.hpp"
@@ -13,7 +13,7 @@
 namespace hover {
 
 // Work that a packet makes for the control thread. The lookups come first.
-enum class Errand : uint8_t {
+enum class SlowTask : uint8_t {
   none,
   reserved_lookup,     // A claim, or the evidence that it was bounced on, says that the packet is probably real.
   handshake_lookup,    // It answers the cookie of a gate that its SYN may have gone to.
@@ -23,7 +23,7 @@ enum class Errand : uint8_t {
   message,             // It is a peer's poll, which comes this way to try it.
   route_fragment,      // Send it to the balancer that gathers its packet.
   gather_fragment,     // This is that balancer.
-  relay_reply,         // The packet's own thread sends it on to its phone.
+  relay_reply,         // The packet's own thread sends it on to its client.
 };
 
 // A packet is forwarded if there is a `next_hop`, goes to the control thread if there is an `errand`, and is dropped
@@ -31,7 +31,7 @@ enum class Errand : uint8_t {
 struct Verdict {
   Ipv4 next_hop;
   Label label;
-  Errand errand = Errand::none;
+  SlowTask slow_task = SlowTask::none;
   Drop reason = Drop::none;
 
   HOVER_INLINE static Verdict drop(Drop why) { return {.reason = why}; }
@@ -50,7 +50,7 @@ struct Arrival {
   Packet packet;
   FlowHash hash;
   Destination to;
-  uint32_t packet_at = 0;      // Where the phone's packet starts in the datagram.
+  uint32_t packet_at = 0;      // Where the client's packet starts in the datagram.
   uint16_t next_claimant = 0;  // A SYN has been offered to the claimants below this id.
   bool bounced = false;
   uint8_t refusals = 0;  // For a SYN that a gate could have answered, and bounced: the rounds that it has had.
@@ -241,19 +241,19 @@ HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
   Credits& credits = view.credits(arrival.to.service);
   view.tables().loads.strays.count(arrival.to.service, arrival.hash.low() + arrival.packet.seq);
   if (may_be_claimed(view, Claim::exact(arrival.hash.high()))) {
-    if (outlasts_flood(view, credits, arrival.hash)) return {.errand = Errand::reserved_lookup};
+    if (outlasts_flood(view, credits, arrival.hash)) return {.slow_task = SlowTask::reserved_lookup};
   } else if (may_end_handshake(view, arrival)) {
     if (outlasts_flood(view, credits, arrival.hash) && credits.handshakes.spend())
-      return {.errand = Errand::handshake_lookup};
+      return {.slow_task = SlowTask::handshake_lookup};
   } else {
     (void)credits.calm.spend();
     // For its first moments a balancer has only outlines, which every packet fits.
     if (view.tables().is_unfiltered(arrival.hash)) [[unlikely]] {
       const bool again = view.tables().turned_away.comes_again(arrival.hash) && credits.early.spend();
-      if (again || credits.passed_up.spend()) return {.errand = Errand::reserved_lookup};
+      if (again || credits.passed_up.spend()) return {.slow_task = SlowTask::reserved_lookup};
     }
   }
-  if (credits.best_effort.spend()) return {.errand = Errand::best_effort_lookup};
+  if (credits.best_effort.spend()) return {.slow_task = SlowTask::best_effort_lookup};
   return Verdict::drop(Drop::over_budget);
 }
 
@@ -286,7 +286,7 @@ HOVER_INLINE Verdict answered_choice(const Tables& tables, const Arrival& arriva
   return placed.label.backend == cookie.backend ? placed : Verdict{};
 }
 
-// So a new phone needs no lookup. But a fleet sees 2^26 segments, so a connection that some gate may claim is never
+// So a new client needs no lookup. But a fleet sees 2^26 segments, so a connection that some gate may claim is never
 // taken for new.
 template <typename View>
 HOVER_INLINE Verdict follow_cookie(const View& view, const Arrival& arrival, Verdict choice) {
@@ -303,7 +303,7 @@ template <typename View>
 HOVER_INLINE Verdict follow(const View& view, BackendId backend, Route route, Evidence evidence) {
   Verdict verdict = forward(view.tables(), backend, route, evidence);
   if (route.silent && view.credits().doubts.spend()) [[unlikely]]
-    verdict.errand = Errand::doubt;
+    verdict.slow_task = SlowTask::doubt;
   return verdict;
 }
 
@@ -374,7 +374,7 @@ HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival,
   const Lead lead = arrival.bounced ? lead_after_bounce(view, arrival, label)
                                     : best_lead(view, arrival.hash, packet.timestamp_echo, Numbers::of(packet));
   // A fake would have to guess the entry's hash and sequence number, so a flood cannot come this way.
-  if (lead.needs_lookup()) return {.errand = Errand::reserved_lookup};
+  if (lead.needs_lookup()) return {.slow_task = SlowTask::reserved_lookup};
   const Route route = lead ? view.tables().route(lead.backend) : Route{};
   // The entry may be of the 5-tuple's last connection, and a silent gate might not bounce the new one's segment.
   const bool may_be_new = !lead || (route.silent && lead.evidence == Evidence::tracked);
@@ -382,7 +382,7 @@ HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival,
   if (route.next_hop && (!choice.next_hop || choice.label.backend == lead.backend))
     return follow(view, lead.backend, route, lead.evidence);
   // A rebooted gate may claim nothing. Only evidence gets a packet as far as a bounce, so a flood cannot come this way.
-  if (arrival.bounced) return {.errand = Errand::reserved_lookup};
+  if (arrival.bounced) return {.slow_task = SlowTask::reserved_lookup};
   if (choice.next_hop && !lead) {
     if (const Verdict verdict = follow_cookie(view, arrival, choice); verdict.next_hop) return verdict;
   }
@@ -487,8 +487,8 @@ HOVER_INLINE bool is_lost_to_syns(const Tables& tables, BackendId gate) {
   return route.silent || !route.next_hop || tables.ignores_drain[bounded(index_of(gate), max_backends)].get();
 }
 
-// The same, so lately that a phone may still be waiting for an answer that it gave before. A phone with a round trip of
-// 3 s sends its last copy after just over 2 s, and finding a gate silent has used up some of that.
+// The same, so lately that a client may still be waiting for an answer that it gave before. A client with a round trip
+// of 3 s sends its last copy after just over 2 s, and finding a gate silent has used up some of that.
 HOVER_INLINE bool was_just_lost(const Tables& tables, BackendId gate) {
   return is_lost_to_syns(tables, gate) &&
          tables.moves.has_changed_doors_within(gate, tables.route(gate).silent ? 2'125 : 2'625);
@@ -549,16 +549,16 @@ template <typename View>
 HOVER_INLINE Verdict seek_copy(const View& view, const Arrival& arrival) {
   if (view.tables().moves.is_rehashing() || !view.credits(arrival.to.service).sought_syns.spend())
     return Verdict::drop(Drop::out_of_order);
-  return {.errand = Errand::claimed_syn};
+  return {.slow_task = SlowTask::claimed_syn};
 }
 
 // Unless the verdict refers or drops the SYN, it goes without offers. While they stay short, a SYN whose place has
-// moved must come twice to get them, which a phone's does and most fakes do not. One that has had an offer has paid
+// moved must come twice to get them, which a client's does and most fakes do not. One that has had an offer has paid
 // already.
 template <typename View>
 HOVER_INLINE Verdict ask_for_offers(const View& view, const Arrival& arrival, bool has_moved) {
   Credits& credits = view.credits(arrival.to.service);
-  const Verdict referral{.errand = Errand::claimed_syn};
+  const Verdict referral{.slow_task = SlowTask::claimed_syn};
   if ((arrival.bounced && credits.roaming_syns.spend()) || credits.claimed_syns.spend()) return referral;
   if (!has_moved || arrival.bounced) return {};
   if (credits.passed_up.spend()) return referral;
@@ -568,7 +568,7 @@ HOVER_INLINE Verdict ask_for_offers(const View& view, const Arrival& arrival, bo
 }
 
 // A SYN that is placed on a dead gate must wait out that gate's answer. So one that may be dead is first offered the
-// SYN, and gets it for good once it has bounced it. Only a phone's first try runs the risk of those two extra hops.
+// SYN, and gets it for good once it has bounced it. Only a client's first try runs the risk of those two extra hops.
 template <typename View>
 HOVER_INLINE Verdict place_warily(const View& view, const Arrival& arrival, const Verdict& placed) {
   Tables& tables = view.tables();
@@ -581,8 +581,8 @@ HOVER_INLINE Verdict place_warily(const View& view, const Arrival& arrival, cons
   return offer_syn(tables, gate);
 }
 
-// A phone that still dials so long after a gate got its SYN is offered to no former choice. Nor is it to a claimant
-// that has kept its offer: a late copy does not keep coming, but a new phone does if it cannot hear that socket's
+// A client that still dials so long after a gate got its SYN is offered to no former choice. Nor is it to a claimant
+// that has kept its offer: a late copy does not keep coming, but a new client does if it cannot hear that socket's
 // challenge.
 template <typename View>
 HOVER_INLINE bool is_past_offers(const View& view, const Arrival& arrival, const RecentSyns::Memory& last) {
@@ -596,11 +596,11 @@ inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { retur
 // For a SYN that has had its offers. If its place has moved, a peer may have had a copy answered by another table.
 template <typename View>
 HOVER_INLINE Verdict place_insistent(const View& view, const Arrival& arrival, const Verdict& placed, bool has_moved) {
-  if (has_moved && view.credits(arrival.to.service).sought_syns.spend()) return {.errand = Errand::claimed_syn};
+  if (has_moved && view.credits(arrival.to.service).sought_syns.spend()) return {.slow_task = SlowTask::claimed_syn};
   return note_placed(view, arrival, placed);
 }
 
-// If two gates answer copies of one SYN, a NAT follows the second answer and the phone the first. So a SYN is offered
+// If two gates answer copies of one SYN, a NAT follows the second answer and the client the first. So a SYN is offered
 // to the gate that had it before, or else to those that claim its 5-tuple or were lately the table's choice for it,
 // before the table places it. If that gate is lost, the SYN waits (journal/syn-copies.md).
 template <typename View>
@@ -628,7 +628,7 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if (insists) return place_insistent(view, arrival, placed, is_in_doubt);
   if (is_claimed || is_in_doubt) {
     if (const Verdict verdict = ask_for_offers(view, arrival, has_moved);
-        verdict.errand != Errand::none || verdict.reason != Drop::none)
+        verdict.slow_task != SlowTask::none || verdict.reason != Drop::none)
       return verdict;
   }
   return last.is_known || arrival.bounced ? note_placed(view, arrival, placed) : place_warily(view, arrival, placed);
@@ -670,13 +670,14 @@ HOVER_INLINE Verdict return_reply_probe(const Tables& tables, const Arrival& arr
 // Turns a verdict that asks for a lookup to the flow's deputy, if there is one. Only a router's packet is handed over,
 // so none goes round. It is no part of decide_arrival(), where the verifier would check it for every way to a verdict.
 HOVER_INLINE void hand_to_deputy(const Tables& tables, FlowHash hash, const Label& label, Verdict& verdict) {
-  if (verdict.errand == Errand::none || verdict.errand > Errand::best_effort_lookup || label.leg != Leg::to_gate)
+  if (verdict.slow_task == SlowTask::none || verdict.slow_task > SlowTask::best_effort_lookup ||
+      label.leg != Leg::to_gate)
     return;
   const Ipv4 deputy = tables.deputies.of(hash);
   if (!deputy) return;
   verdict.next_hop = deputy;
   verdict.label.leg = Leg::fragment;
-  verdict.errand = Errand::none;
+  verdict.slow_task = SlowTask::none;
 }
 
 // For a SYN that a peer sends by a detour. A gate bounces it to this balancer, which places it from then on. So only
@@ -711,7 +712,7 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
         !credits.fragments_by_address[bounded(packet.called % Credits::addresses, Credits::addresses)].spend()) {
       return Verdict::drop(Drop::over_budget);
     }
-    return {.errand = label.leg == Leg::fragment ? Errand::gather_fragment : Errand::route_fragment};
+    return {.slow_task = label.leg == Leg::fragment ? SlowTask::gather_fragment : SlowTask::route_fragment};
   }
   if (label.leg == Leg::detour && opens) {
     if (const Verdict verdict = relay_syn(view.tables(), arrival, label); verdict.fate() != Fate::held) return verdict;
@@ -738,7 +739,8 @@ HOVER_INLINE bool is_screened(const Packet& packet, const Label& label) {
   return label.leg == Leg::to_gate && !is_reply_probe(packet);
 }
 
-// Who sent the packet that begins at `ip`. An ICMP error's `source` is the phone that it quotes, and both are screened.
+// Who sent the packet that begins at `ip`. An ICMP error's `source` is the client that it quotes, and both are
+// screened.
 HOVER_INLINE Address sender_of(const uint8_t* ip, const uint8_t* end, const Packet& packet) {
   if (packet.kind != PacketKind::too_big || ip + 24 > end) return packet.source;
   return packet.destination.is_ipv4() ? Address::from_ipv4(ip + 12) : Address::from_ipv6(ip + 8);
@@ -788,13 +790,13 @@ template <typename View>
   if (*begin == control_format) {
     arrival.packet.source = Address::of(source);
     arrival.packet.length = end - begin;
-    return {.errand = Errand::message};
+    return {.slow_task = SlowTask::message};
   }
   if (label.leg == Leg::reply) {
     const Drop reason = parse_reply(view.tables(), begin + arrival.packet_at, end, arrival.packet);
     if (reason != Drop::none) return Verdict::drop(reason);
     arrival.hash = hash_flow(view.tables().key, arrival.packet.outbound_flow());
-    return {.errand = Errand::relay_reply};
+    return {.slow_task = SlowTask::relay_reply};
   }
   return decide_packet(view, begin + arrival.packet_at, end, arrival, label, screen);
 }

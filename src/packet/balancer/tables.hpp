@@ -4,17 +4,17 @@
 #pragma once
 
 #include "packet/balancer/deputies.hpp"
-#include "packet/balancer/placement/doors.hpp"
-#include "packet/balancer/placement/moves.hpp"
-#include "packet/balancer/paths/path_table.hpp"
-#include "packet/balancer/placement/recent_syns.hpp"
-#include "packet/balancer/paths/router_probes.hpp"
 #include "packet/balancer/floods/sampler.hpp"
 #include "packet/balancer/floods/syn_sieve.hpp"
+#include "packet/balancer/paths/path_table.hpp"
+#include "packet/balancer/paths/router_probes.hpp"
+#include "packet/balancer/placement/doors.hpp"
+#include "packet/balancer/placement/moves.hpp"
+#include "packet/balancer/placement/recent_syns.hpp"
 #include "packet/claim.hpp"
+#include "packet/shared.hpp"
 #include "packet/tcp/cookie.hpp"
 #include "packet/tcp/numbers.hpp"
-#include "packet/shared.hpp"
 
 namespace hover {
 
@@ -99,7 +99,7 @@ struct alignas(64) Credits {
   Credit fragments_by_address[addresses];  // These come after it, so a flood on one address leaves the others some.
 };
 
-// The flows whose lookups a flood has put off. A phone sends its packet again, and most floods do not.
+// The flows whose lookups a flood has put off. A client sends its packet again, and most floods do not.
 class TurnedAway {
  public:
   // Whether this flow was last here before the latest turn(), so no flow passes twice in one turn.
@@ -122,7 +122,7 @@ class TurnedAway {
   static constexpr uint32_t turns = 32;
 
   Shared<uint32_t> turn_;
-  // Two marks each, or two phones in one cell would wipe out each other's at every try.
+  // Two marks each, or two clients in one cell would wipe out each other's at every try.
   Shared<uint32_t> cells_[size];  // A mark: | the flow's tag, never zero: 11 | turn: 5 |
 };
 
@@ -378,7 +378,7 @@ struct Tables {
   }
 
   [[nodiscard]] HOVER_INLINE Destination destination_of(const Flow& flow, FlowHash hash) const {
-    const bool ipv6 = !flow.phone.is_ipv4();
+    const bool ipv6 = !flow.client.is_ipv4();
     uint32_t number = flow.called == 0 ? door_at(flow.service_port, ipv6).value : DoorIndex::count;
     if (number >= DoorIndex::count) {
       const uint32_t name = flow.called != 0 ? flow.called : called_name(ipv6 ? service.ipv6 : service.ipv4);

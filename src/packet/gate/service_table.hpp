@@ -17,7 +17,7 @@ HOVER_INLINE uint64_t door_key(uint32_t called, uint16_t port, bool ipv6) {
   return uint64_t{called} << 32 | (ipv6 ? 6U : 4U) << 16 | port;
 }
 HOVER_INLINE uint64_t door_key(const Flow& flow) {
-  return door_key(flow.called, flow.service_port, !flow.phone.is_ipv4());
+  return door_key(flow.called, flow.service_port, !flow.client.is_ipv4());
 }
 HOVER_INLINE bool is_ipv6_door(uint64_t key) { return (key >> 16 & 0xff) == 6; }
 
@@ -34,7 +34,7 @@ struct ServiceTable {
   // Only the process uses the rest, but for the count.
   bool has_last_port;  // It may hold a connection to port 65535.
   uint32_t known_count;
-  Address known[max_known];  // The whole fleet's, in order of called_name(). A gate may have to reset a phone of any.
+  Address known[max_known];  // The whole fleet's, in order of called_name(). A gate may have to reset a client of any.
 
   [[nodiscard]] HOVER_INLINE bool holds(const Address& address) const {
     const uint32_t end = address ? held_end.get() : 0;

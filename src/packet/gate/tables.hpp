@@ -4,14 +4,14 @@
 #pragma once
 
 #include "packet/claim.hpp"
-#include "packet/tcp/cookie.hpp"
-#include "packet/gate/tcp/graves.hpp"
+#include "packet/gate/connection_limit.hpp"
 #include "packet/gate/handshake/overflow.hpp"
-#include "packet/gate/service_table.hpp"
+#include "packet/gate/handshake/retry_queue.hpp"
 #include "packet/gate/handshake/spent.hpp"
 #include "packet/gate/handshake/syn_cache.hpp"
-#include "packet/gate/turnstile.hpp"
-#include "packet/gate/handshake/waiting_room.hpp"
+#include "packet/gate/service_table.hpp"
+#include "packet/gate/tcp/closed_records.hpp"
+#include "packet/tcp/cookie.hpp"
 #include "packet/tcp/offer.hpp"
 
 namespace hover {
@@ -43,14 +43,14 @@ struct AnsweredBuckets {
   }
 };
 
-// What the gate's programs tell its process. One that is lost is made up for by the next census of the sockets.
+// What the gate's programs tell its process. One that is lost is made up for by the next socket dump of the sockets.
 struct Notice {
   enum class Kind : uint8_t {
     none,
     answered,     // `syn` is whole.
     opened,       // Only `syn.isn` is set.
-    closing,      // And the phone knows, or will.
-    aborted,      // The phone may not hear of it.
+    closing,      // And the client knows, or will.
+    aborted,      // The client may not hear of it.
     half_closed,  // The server has no more to send, but still reads.
     ended,        // The server holds it no longer.
   };
@@ -58,7 +58,7 @@ struct Notice {
   enum class Ending : uint8_t {
     other,
     hung_up,   // Without having sent a byte.
-    unused,    // Likewise, but the phone had closed first, and had sent none either.
+    unused,    // Likewise, but the client had closed first, and had sent none either.
     unplaced,  // Only with `opened`: it came round the gate, as a container's call does.
   };
 
@@ -88,7 +88,7 @@ struct alignas(64) GateTables {
   uint64_t warming;   // See gate/placement/warming.hpp. An earlier release may have left any value here.
   uint64_t epoch;     // These two name the last change of the set that the rest follows.
   uint64_t counter;
-  Service service;  // The default one, with only the ports at which this gate takes its phones.
+  Service service;  // The default one, with only the ports at which this gate takes its clients.
   Ipv4 self;
   uint32_t mtu;  // What the tunnel leaves.
   HostOptions host;
@@ -101,16 +101,16 @@ struct alignas(64) GateTables {
   uint32_t router_count;
   Ipv4 routers[max_routers];
   Crowding crowding;
-  Turnstile bookings;  // Each SYN that is answered holds a place under the cap.
+  ConnectionLimit bookings;  // Each SYN that is answered holds a place under the cap.
 
   alignas(64) Shared<uint64_t> unsure_until_ms;  // Till then, any row may lack a handshake that is under way.
   Credit syn_notices;                            // So that a flood's cannot crowd out the others.
   Credit waits;                      // Turns round a core's queue, for segments whose socket another core is opening.
-  Shared<uint16_t> lost_notice;      // The programs set it, and the next census clears it.
+  Shared<uint16_t> lost_notice;      // The programs set it, and the next socket dump clears it.
   Shared<uint16_t> is_tended;        // See is_abandoned().
   Credit rare_notices;               // For when `syn_notices` has run out, and the SYN is unlike the flood's.
   Shared<uint64_t> flood_offers[4];  // A bit for each packed offer.
-  Turnstile turnstile;
+  ConnectionLimit connection_limit;
   alignas(64) TrustedHosts balancers;
   AnsweredBuckets answered;
   RecentAnswers recent_answers;
@@ -122,7 +122,7 @@ struct alignas(64) GateTables {
 
   // The places may all be held by fakes, so a SYN that has nowhere else to go is answered without one.
   [[nodiscard]] HOVER_INLINE bool lacks_room_for(const Label& syn) const {
-    return turnstile.is_full() || crowding.passes_on(syn) || (bookings.is_full() && syn.may_be_passed_on());
+    return connection_limit.is_full() || crowding.passes_on(syn) || (bookings.is_full() && syn.may_be_passed_on());
   }
   [[nodiscard]] HOVER_INLINE bool is_floods(const Syn& syn) const {
     return (flood_offers[bounded(syn.offer / 64, 4)].get() >> syn.offer % 64 & 1) != 0;
@@ -132,17 +132,17 @@ struct alignas(64) GateTables {
 static_assert(__builtin_offsetof(GateTables, balancers) - __builtin_offsetof(GateTables, unsure_until_ms) == 64,
               "The next release takes these tables over as they are.");
 
-// The rows follow the fixed part: handshakes, graves and spent cookies, in that order.
+// The rows follow the fixed part: handshakes, closed records and spent cookies, in that order.
 struct GateLayout {
   // A SYN flood is what few rows cannot hold, and it spends no cookies. So even the least layout has room for these.
   static constexpr uint32_t spare_spent_rows = 15;
   static constexpr uint64_t fixed_size = sizeof(GateTables) + spare_spent_rows * sizeof(SpentRow);
-  static constexpr uint64_t row_size = sizeof(SynRow) + sizeof(GraveRow) + sizeof(SpentRow);
+  static constexpr uint64_t row_size = sizeof(SynRow) + sizeof(ClosedRecordRow) + sizeof(SpentRow);
 
   uint32_t rows = 0;  // Of each.
 
-  // For every 16 connections there is room for 11 handshakes, 4 graves and 31 spent cookies. A small gate may open
-  // connections as fast as a large one, so it has up to four times as much.
+  // For every 16 connections there is room for 11 handshakes, 4 closed records and 31 spent cookies. A small gate may
+  // open connections as fast as a large one, so it has up to four times as much.
   static constexpr GateLayout for_connections(uint32_t connections) {
     const uint32_t of_small_gate = connections / 4 < 4096 ? connections / 4 : 4096;
     return {1024 + (connections / 16 > of_small_gate ? connections / 16 : of_small_gate)};
@@ -154,21 +154,23 @@ struct GateLayout {
 struct GateView {
   GateTables* tables = nullptr;
   GateLayout layout;
-  WaitingRoom* room = nullptr;  // The programs find these two only to answer a SYN.
+  RetryQueue* room = nullptr;  // The programs find these two only to answer a SYN.
   ServiceTable* services = nullptr;
   Overflow* overflow = nullptr;  // The programs have their own way to it. See bpf/gate/tcp/overflow.hpp.
 
   // Whether to send the process a notice of this SYN.
-  [[nodiscard]] HOVER_INLINE bool may_report(const Address& phone, const Syn& syn) const {
+  [[nodiscard]] HOVER_INLINE bool may_report(const Address& client, const Syn& syn) const {
     return tables->syn_notices.spend() || (!tables->is_floods(syn) && tables->rare_notices.spend()) ||
-           (room->familiar.include(tables->key, phone) && room->familiar_notices.spend());
+           (room->familiar.include(tables->key, client) && room->familiar_notices.spend());
   }
 
   [[nodiscard]] HOVER_INLINE SynRow* syn_rows() const { return reinterpret_cast<SynRow*>(tables + 1); }
   [[nodiscard]] HOVER_INLINE SynRow& syns(FlowHash hash) const { return syn_rows()[row_of(hash, layout.rows)]; }
-  [[nodiscard]] HOVER_INLINE GraveRow& graves(FlowHash hash) const { return grave_rows()[row_of(hash, layout.rows)]; }
-  [[nodiscard]] HOVER_INLINE GraveRow* grave_rows() const {
-    return reinterpret_cast<GraveRow*>(syn_rows() + layout.rows);
+  [[nodiscard]] HOVER_INLINE ClosedRecordRow& closed_records(FlowHash hash) const {
+    return closed_record_rows()[row_of(hash, layout.rows)];
+  }
+  [[nodiscard]] HOVER_INLINE ClosedRecordRow* closed_record_rows() const {
+    return reinterpret_cast<ClosedRecordRow*>(syn_rows() + layout.rows);
   }
 
   [[nodiscard]] HOVER_INLINE bool is_spent(FlowHash hash, uint32_t cookie, uint64_t now_ms) const {
@@ -188,7 +190,7 @@ struct GateView {
     return spent_rows()[row_of({key >> 32}, layout.rows + GateLayout::spare_spent_rows)];
   }
   [[nodiscard]] HOVER_INLINE SpentRow* spent_rows() const {
-    return reinterpret_cast<SpentRow*>(grave_rows() + layout.rows);
+    return reinterpret_cast<SpentRow*>(closed_record_rows() + layout.rows);
   }
 
   // Whether the cache may lack a handshake of this flow's that is under way.

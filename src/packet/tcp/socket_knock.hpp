@@ -14,12 +14,12 @@ struct SocketKnock {
   uint8_t format = control_format;
   uint8_t type = Knock::type;
   uint16_t size = sizeof(SocketKnock);
-  uint16_t phone_port = 0;
+  uint16_t client_port = 0;
   uint16_t service_port = 0;
   uint64_t pass = 0;
   uint64_t serial = 0;  // The lookup's.
   Address service;
-  Address phone;
+  Address client;
   uint32_t seq = 0;
   uint32_t ack = 0;
 
@@ -36,10 +36,10 @@ struct SocketKnock {
     hash.add(serial);
     hash.add(service.head);
     hash.add(service.tail);
-    hash.add(phone.head);
-    hash.add(phone.tail);
+    hash.add(client.head);
+    hash.add(client.tail);
     hash.add(uint64_t{seq} << 32 | ack);
-    const uint64_t both = hash.finish(uint32_t{phone_port} << 16 | service_port, 60);
+    const uint64_t both = hash.finish(uint32_t{client_port} << 16 | service_port, 60);
     return {both << 32 | static_cast<uint32_t>(~both), both >> 32 << 32 | ~both >> 32};
   }
 

@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// A stamp is a backend's id, masked by the flow's keyed hash, in the low bits of the server's TCP timestamp. The phone
+// A stamp is a backend's id, masked by the flow's keyed hash, in the low bits of the server's TCP timestamp. The client
 // echoes it in every segment, so the segment itself says where it belongs.
 #pragma once
 
@@ -12,7 +12,7 @@ namespace hover {
 //   | count, high: 2 bits | check: 10 bits | count, low: 6 bits | backend: 14 bits |
 //
 // The flow's hash masks the backend and the check. The count's carry goes to the top of the word, so the count can wrap
-// for ever, and any advance of under 128 is forward for the phone (PAWS, RFC 7323).
+// for ever, and any advance of under 128 is forward for the client (PAWS, RFC 7323).
 struct Stamp {
   static constexpr uint32_t counts = 256;
 

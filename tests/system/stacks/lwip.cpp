@@ -1,4 +1,4 @@
-// A phone on lwIP's TCP. test_other_stacks.py describes the arguments.
+// A client on lwIP's TCP. test_other_stacks.py describes the arguments.
 extern "C" {  // Debian's lwipopts.h does not say so itself.
 #include <lwip/opt.h>
 }

@@ -1,5 +1,5 @@
 // For a gate that shares its host with a balancer. The service's addresses are then the host's own, so the kernel would
-// answer phones' packets itself. This runs after the gate's filter, and hands them to the balancer's threads.
+// answer clients' packets itself. This runs after the gate's filter, and hands them to the balancer's threads.
 #include <linux/if_packet.h>
 #include <linux/pkt_cls.h>
 

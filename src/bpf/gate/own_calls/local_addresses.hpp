@@ -11,10 +11,10 @@ namespace hover {
 enum class Served : uint32_t {
   here,       // For the address itself.
   elsewhere,  //
-  // The door is open here too, but the fleet sends this backend none of its phones. Health checks still call it.
+  // The door is open here too, but the fleet sends this backend none of its clients. Health checks still call it.
   elsewhere_for_now,
   // The door is served here, by a backend that is not active or in a fleet of several pools. That holds only while the
-  // gate takes phones.
+  // gate takes clients.
   here_for_now,
 };
 

@@ -1,12 +1,12 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// Lets the host be a phone of a service whose address it has. Its kernel routes every such call into the loopback.
+// Lets the host be a client of a service whose address it has. Its kernel routes every such call into the loopback.
 // Those that are for other backends are taken from there and sent to the fleet, and their replies come back the same
 // way. No packet is changed, so a call outlasts the address's coming and going (journal/own-calls.md).
 #pragma once
 
 #include "bpf/gate/own_calls/served.hpp"
-#include "bpf/gate/tcp/socket.hpp"
 #include "bpf/gate/step.hpp"
+#include "bpf/gate/tcp/socket.hpp"
 
 // Marks the socket of a call that began on the host. A listener that answers with a cookie has no socket for it yet.
 extern "C" {
@@ -139,7 +139,7 @@ HOVER_INLINE bool is_abandoned() {
   return tables == nullptr || tables->is_abandoned();
 }
 
-// A gate that is paused or down may have missed a split. Its host's calls then go to the fleet, as its phones do.
+// A gate that is paused or down may have missed a split. Its host's calls then go to the fleet, as its clients do.
 HOVER_INLINE Served where_served(const Address& address, uint16_t port) {
   const Served* door = find_served(address, port);
   if (door == nullptr || *door != Served::here_for_now) return door != nullptr ? *door : Served::here;

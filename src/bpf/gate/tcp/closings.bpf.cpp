@@ -1,8 +1,8 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
 // Hears from TCP itself that a socket has closed, and whether that was to be moved. The gate's filters must guess both
 // from the packets that pass them. See living.hpp.
-#include "bpf/gate/tcp/living.hpp"
 #include "bpf/gate/services.hpp"
+#include "bpf/gate/tcp/living.hpp"
 #include "bpf/gate/tcp/socket.hpp"
 
 // NOLINTNEXTLINE(readability-identifier-naming): the kernel's name
@@ -39,7 +39,7 @@ HOVER_INLINE Address read_flow(const sock* socket, Flow& flow) {
           __builtin_bswap16(HOVER_FIELD(common->skc_dport)), __builtin_bswap16(HOVER_FIELD(whole->inet_sport))};
   if (!HOVER_HAS(common->skc_v6_daddr) || HOVER_FIELD(common->skc_family) != inet6)
     return Address::of({__builtin_bswap32(HOVER_FIELD(common->skc_rcv_saddr))});
-  flow.phone = address_at(HOVER_FIELD(&common->skc_v6_daddr));
+  flow.client = address_at(HOVER_FIELD(&common->skc_v6_daddr));
   return address_at(HOVER_FIELD(&common->skc_v6_rcv_saddr));
 }
 

@@ -3,12 +3,12 @@
 //
 // A socket that ends sends or takes a FIN or a RST, or retransmits in vain, and the gate sees each of those. The
 // exception is one that its server closes with TCP_REPAIR, to restore it later. So a flow that is on this list and has
-// no socket is *away*: its phone is not reset, and its splice waits here for the new socket.
+// no socket is *away*: its client is not reset, and its splice waits here for the new socket.
 //
 // Those signs mislead if a firewall drops them, or if a socket is moved while it retransmits. So TCP's own word
 // overrules them (closings.bpf.cpp), and it is pinned so that it comes while the gate has no process too.
 //
-// No packet is delivered on the list's word. The gate's process corrects it after each census
+// No packet is delivered on the list's word. The gate's process corrects it after each socket dump
 // (daemon/gate/claims/living_flows.hpp). See journal/moved-sockets.md.
 #pragma once
 
@@ -75,7 +75,7 @@ HOVER_INLINE bool end_life(const FlowHash& hash) {
   GateTables* tables = find_tables();
   if (tables == nullptr || !strike_off(hash)) return false;
   if (call<uint32_t*>(BPF_FUNC_map_lookup_elem, &unplaced_map, &hash.bits) != nullptr) return true;
-  tables->turnstile.give_back();
+  tables->connection_limit.give_back();
   tables->bookings.give_back();
   return true;
 }

@@ -39,7 +39,7 @@ HOVER_STEP(learn_limits) {
   return 0;
 }
 
-// It counts only if it could have gone on to a phone. The answer of a host behind this one came in by some device.
+// It counts only if it could have gone on to a client. The answer of a host behind this one came in by some device.
 // Returns TC_ACT_OK if the probe goes on, with `work.judgement.segment`.
 HOVER_STEP(take_probe_answer) {
   const Packet& packet = work.in.packet;
@@ -50,7 +50,7 @@ HOVER_STEP(take_probe_answer) {
   work.judgement.segment = {.seq = packet.ack, .flags = tcp::rst};
   alignas(8) bpf_fib_lookup route{};
   if (packet.ack - 1 != local->probe_isns[index].get() ||
-      find_way_to_phone(buffer, tables, packet.destination, {}, route) != BPF_FIB_LKUP_RET_SUCCESS) {
+      find_way_to_client(buffer, tables, packet.destination, {}, route) != BPF_FIB_LKUP_RET_SUCCESS) {
     return TC_ACT_OK;
   }
   local->probe_ways[packet.destination.is_ipv4() ? 0 : 1].set(route.ifindex);

@@ -201,7 +201,7 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   view.finished = socket->state == BPF_TCP_FIN_WAIT1;
 }
 
-// Of the phone's full segments, as the kernel has measured them.
+// Of the client's full segments, as the kernel has measured them.
 HOVER_INLINE uint16_t segment_size_of(bpf_sock* socket) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   return tcp != nullptr ? HOVER_FIELD(tcp->inet_conn.icsk_ack.rcv_mss) : 0;
@@ -226,7 +226,7 @@ HOVER_INLINE bool has_sender_read_all(__sk_buff* buffer) {
   return tcp != nullptr && HOVER_FIELD(tcp->copied_seq) == HOVER_FIELD(tcp->rcv_nxt);
 }
 
-// If there is no memory for it, the phone's next segment asks again.
+// If there is no memory for it, the client's next segment asks again.
 HOVER_INLINE void set_count_shift(bpf_sock* socket, uint32_t count_shift) {
   constexpr uint64_t create = BPF_SK_STORAGE_GET_F_CREATE;
   if (auto* shift = call<uint32_t*>(BPF_FUNC_sk_storage_get, &hover_shifts_1, socket, 0ULL, create))
@@ -274,13 +274,13 @@ HOVER_INLINE bool has_waiting_sender(__sk_buff* buffer, uint32_t isn) {
 
 // The flow's socket, or else its listener, or null. Release it.
 HOVER_INLINE bpf_sock* find_socket(__sk_buff* buffer, const Address& service, const Flow& flow) {
-  const uint64_t ports = __builtin_bswap32(flow.phone_port << 16 | flow.service_port);
+  const uint64_t ports = __builtin_bswap32(flow.client_port << 16 | flow.service_port);
   const uint64_t this_namespace = BPF_F_CURRENT_NETNS;
-  if (flow.phone.is_ipv4()) {
-    const uint64_t tuple[] = {flow.phone.tail >> 32 | service.tail >> 32 << 32, ports};
+  if (flow.client.is_ipv4()) {
+    const uint64_t tuple[] = {flow.client.tail >> 32 | service.tail >> 32 << 32, ports};
     return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv4, this_namespace, 0ULL);
   }
-  const uint64_t tuple[] = {flow.phone.head, flow.phone.tail, service.head, service.tail, ports};
+  const uint64_t tuple[] = {flow.client.head, flow.client.tail, service.head, service.tail, ports};
   return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv6, this_namespace, 0ULL);
 }
 
@@ -294,8 +294,8 @@ HOVER_INLINE void view_socket(__sk_buff* buffer, const Address& service, const F
   }
   if (state != BPF_TCP_NEW_SYN_RECV && state != BPF_TCP_TIME_WAIT) return view_open_socket(socket, view);
   state == BPF_TCP_TIME_WAIT ? view_time_wait(socket, view) : view_handshake(socket, view);
-  // No phone has port 0, so this can only find a listener.
-  if (bpf_sock* listener = find_socket(buffer, service, {flow.phone, 0, flow.service_port})) {
+  // No client has port 0, so this can only find a listener.
+  if (bpf_sock* listener = find_socket(buffer, service, {flow.client, 0, flow.service_port})) {
     view.listener = view_listener(listener);
     call<long>(BPF_FUNC_sk_release, listener);
   }

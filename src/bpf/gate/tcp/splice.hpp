@@ -2,9 +2,9 @@
 // Keeps each spliced connection's packet/gate/tcp/splice.hpp, and translates its packets.
 #pragma once
 
+#include "bpf/gate/step.hpp"
 #include "bpf/gate/tcp/host.hpp"
 #include "bpf/gate/tcp/living.hpp"
-#include "bpf/gate/step.hpp"
 #include "packet/gate/tcp/splice.hpp"
 
 // The kernel takes only C types.
@@ -107,7 +107,7 @@ HOVER_INLINE void settle_answer(Splice& splice, const FlowHash& hash, uint32_t s
   splice.socket_isn = socket_isn;
 }
 
-// The splice of an open socket, or null if it has none. Puts `view` into the phone's numbers.
+// The splice of an open socket, or null if it has none. Puts `view` into the client's numbers.
 HOVER_INLINE Splice* follow_open_splice(bpf_sock* socket, const FlowHash& hash, SocketView& view) {
   auto* splice = call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, socket, 0ULL, 0ULL);
   if (splice == nullptr) {
@@ -137,8 +137,8 @@ HOVER_INLINE Splice* follow_splice(bpf_sock* socket, const FlowHash& hash, Socke
   return splice;
 }
 
-// The phone may have been offered a wider window than the host's. Its firewall would take a segment that starts beyond
-// that for a stranger's, and may reset the phone.
+// The client may have been offered a wider window than the host's. Its firewall would take a segment that starts beyond
+// that for a stranger's, and may reset the client.
 HOVER_INLINE uint32_t overshoot_of(bpf_sock* socket, const Packet& packet) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   if (tcp == nullptr || packet.kind != PacketKind::segment || !may_answer_cookie(packet)) return 0;
@@ -164,12 +164,12 @@ HOVER_SPLICE_STEP(pass_ack_alone) {
 
 // For a SYN that meets an open socket. If that closed on another core, a firewall would be left with a handshake that
 // nobody answers, and would drop the next splice's ACK. So the gate challenges the SYN itself. The number is a
-// keepalive's, from which a connected phone takes no window.
+// keepalive's, from which a connected client takes no window.
 //
-// A firewall that has forgotten the socket drops the phone's RST unless it has seen a SYN. So one is let through if the
-// socket has long outlived a challenge, by when no RST is on its way.
+// A firewall that has forgotten the socket drops the client's RST unless it has seen a SYN. So one is let through if
+// the socket has long outlived a challenge, by when no RST is on its way.
 HOVER_STEP(challenge_syn) {
-  constexpr uint64_t longest_reset_ms = 700;  // A phone repeats its SYN after a second.
+  constexpr uint64_t longest_reset_ms = 700;  // A client repeats its SYN after a second.
   if (!has_firewall(buffer, work.in.packet.source.is_ipv4())) return 0;
   const uint64_t key = work.in.hash.bits ^ work.socket.own_isn();
   const uint64_t now_ms = work.now_us / 1000;
@@ -182,11 +182,11 @@ HOVER_STEP(challenge_syn) {
                                           .ack = work.socket.receive_next,
                                           .window = 1,
                                           .flags = tcp::ack,
-                                          .to_phone = true});
+                                          .to_client = true});
   return 0;
 }
 
-// A flood may push it out, and the phone then gets the least size that a cookie holds.
+// A flood may push it out, and the client then gets the least size that a cookie holds.
 HOVER_INLINE void note_small_segments(const FlowHash& hash, const Offer& offer, bool ipv4) {
   if (offer.mss != 0 && offer.mss < Offer::unpack(0, ipv4).mss) {
     call<long>(BPF_FUNC_map_update_elem, &hover_sizes_1, &hash.bits, &offer.mss, uint64_t{BPF_ANY});
@@ -221,7 +221,7 @@ HOVER_INLINE void choose_opening(__sk_buff* buffer, const GateTables& tables, Wo
 HOVER_STEP(open_by_either_way) { return choose_opening(buffer, *gate.tables, work, false), 0; }
 HOVER_STEP(open_by_splice) { return choose_opening(buffer, *gate.tables, work, true), 0; }
 
-// A firewall's limit on SYNs would count a second one too, and refuse phones that it should admit.
+// A firewall's limit on SYNs would count a second one too, and refuse clients that it should admit.
 HOVER_STEP(may_repeat_syn) {
   const auto* local = only_value<GateLocal>(&local_map);
   const bool ipv4 = work.in.packet.source.is_ipv4();
@@ -286,7 +286,7 @@ HOVER_INLINE bool rewrite_quoted_seq(__sk_buff* buffer, const Packet& packet, ui
 
 }  // namespace detail
 
-// For a phone's own packet, once it is unwrapped.
+// For a client's own packet, once it is unwrapped.
 HOVER_SPLICE_STEP(splice_inbound) {
   const Packet& packet = work.in.packet;
   if (splice == nullptr) return TC_ACT_OK;
@@ -304,14 +304,14 @@ HOVER_SPLICE_STEP(splice_inbound) {
   return rewritten ? TC_ACT_OK : TC_ACT_SHOT;
 }
 
-// For a segment of the host's. Both the frame and `work` are in the phone's numbers afterwards.
+// For a segment of the host's. Both the frame and `work` are in the client's numbers afterwards.
 HOVER_SPLICE_STEP(splice_outbound) {
   Packet& packet = work.in.packet;
   if (splice == nullptr) return TC_ACT_OK;
   // The answer to a SYN has no number of the host's.
-  const uint32_t seq = splice->is_answered() ? splice->seq_for_phone(packet.seq) : splice->cookie + 1;
-  const uint32_t timestamp = splice->clock_for_phone(packet.timestamp);
-  uint16_t window = splice->window_for_phone(packet.window, work.socket.buffer, work.segment_size);
+  const uint32_t seq = splice->is_answered() ? splice->seq_for_client(packet.seq) : splice->cookie + 1;
+  const uint32_t timestamp = splice->clock_for_client(packet.timestamp);
+  uint16_t window = splice->window_for_client(packet.window, work.socket.buffer, work.segment_size);
   if (window == 0 && packet.window != 0 && has_sender_read_all(buffer)) window = 1;  // No wider one would follow.
   const bool rewritten =
       rewrite_tcp_word(buffer, packet, packet.transport_at + 4, packet.seq, seq) &&
@@ -352,7 +352,7 @@ HOVER_STEP(weigh_second_answer) {
 HOVER_STEP(follow_proxy) {
   const Packet& packet = work.in.packet;
   Splice* splice = recent_splice(work.in.hash);
-  if (splice == nullptr || packet.ack != splice->phone_isn + 1) return 0;
+  if (splice == nullptr || packet.ack != splice->client_isn + 1) return 0;
   if (choose_answer(*splice, work.in.hash, packet.seq - 1) && !splice->is_answered()) splice->answers.set(1);
   return 0;
 }
@@ -377,7 +377,7 @@ HOVER_STEP(rebuild_splice) {
   return 0;
 }
 
-// For a segment that the host sends with no open socket. Returns TC_ACT_SHOT if it is for the gate and not the phone,
+// For a segment that the host sends with no open socket. Returns TC_ACT_SHOT if it is for the gate and not the client,
 // or TC_ACT_REDIRECT if it is an answer that was awaited.
 HOVER_STEP(splice_answer) {
   const Packet& packet = work.in.packet;
@@ -391,16 +391,16 @@ HOVER_STEP(splice_answer) {
     if (!is_opening) forget_splice(work.in.hash);
     return TC_ACT_OK;
   }
-  // The firewall refuses one of the SYNs, and tracks the connection no further. The phone is told so, as it would be
+  // The firewall refuses one of the SYNs, and tracks the connection no further. The client is told so, as it would be
   // with no gate.
   if (splice != nullptr && is_opening && packet.has(tcp::rst) && packet.has(tcp::ack) &&
-      packet.ack == splice->phone_isn + 1) {
+      packet.ack == splice->client_isn + 1) {
     splice->answers.set(0);
     splice->is_awaited.set(0);
     return splice_outbound(buffer, work, splice);
   }
   if (splice != nullptr && !splice->is_answered()) return TC_ACT_SHOT;
-  // A listener has met the last ACK, and knows nothing of it. The phone will send it again.
+  // A listener has met the last ACK, and knows nothing of it. The client will send it again.
   if (packet.has(tcp::rst) && is_opening) return TC_ACT_SHOT;
   return splice_outbound(buffer, work, splice);
 }

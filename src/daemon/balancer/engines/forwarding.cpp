@@ -60,9 +60,9 @@ void Forwarding::start() {
                    *screening_, &pulse().displaced);
   control_thread_.watch_this_thread();
   hellos_.emplace(pulse(), tables, pointer_to(beacon_), [this] { renew_pulse(); });
-  upkeep_.emplace(Upkeep::Parts{options_, pulse(), attachment_, *hellos_, pointer_to(xdp_), pointer_to(plain_),
-                                pointer_to(beacon_), tables},
-                  tables.service);
+  host_repair_.emplace(HostRepair::Parts{options_, pulse(), attachment_, *hellos_, pointer_to(xdp_), pointer_to(plain_),
+                                         pointer_to(beacon_), tables},
+                       tables.service);
   tend(false, false);
 }
 
@@ -72,7 +72,7 @@ void Forwarding::tend(bool is_fit, bool ready) {
   if (takes_over) waits_until_ = std::min(waits_until_, now() + longest_takeover);
   Tables& tables = view().tables();
   renew_lease(tables);
-  const Upkeep::Report before = std::exchange(report_, upkeep_->exchange(tables.service, takes_over));
+  const HostRepair::Report before = std::exchange(report_, host_repair_->exchange(tables.service, takes_over));
   if (fault().text != before.fault.text && !fault().text.empty())
     spdlog::warn("this host loses packets: {}", fault().text);
   hellos_->set_patient(report_.in_xdp() != 0);

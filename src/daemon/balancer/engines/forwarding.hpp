@@ -1,8 +1,8 @@
 #pragma once
 
-#include "daemon/balancer/routers/hello_thread.hpp"
 #include "daemon/balancer/engines/socket_engine.hpp"
-#include "daemon/balancer/host/upkeep.hpp"
+#include "daemon/balancer/host/host_repair.hpp"
+#include "daemon/balancer/routers/hello_thread.hpp"
 #include "daemon/metrics.hpp"
 
 namespace hover {
@@ -29,7 +29,7 @@ class Forwarding {
   // its blocks.
   void tend(bool is_fit, bool ready);
 
-  // Whether its blocks are in force, and it has taken over or has waited for that as long as the phones should.
+  // Whether its blocks are in force, and it has taken over or has waited for that as long as the clients should.
   [[nodiscard]] bool is_in_charge() const {
     return has_blocks() && (!report_.has_predecessor || now() >= waits_until_);
   }
@@ -69,8 +69,8 @@ class Forwarding {
   std::optional<SocketEngine> threads_;
   std::optional<Beacon> beacon_;
   std::optional<HelloThread> hellos_;
-  std::optional<Upkeep> upkeep_;
-  Upkeep::Report report_;
+  std::optional<HostRepair> host_repair_;
+  HostRepair::Report report_;
   Instant waits_until_ = Instant::max();
   std::optional<uint64_t> first_blocks_;  // The table of the set with which it first caught up. It awaits no later one.
 };

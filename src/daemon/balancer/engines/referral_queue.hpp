@@ -32,7 +32,7 @@ class ReferralQueue {
     doorbell_.clear();
     std::vector<Referral> referrals;
     const std::scoped_lock lock(mutex_);
-    // The phone has sent it again by now. A late copy could be read twice, and would keep a flood's harm alive.
+    // The client has sent it again by now. A late copy could be read twice, and would keep a flood's harm alive.
     const Instant stale = now() - longest_wait;
     for (Line& line : lines_) {
       for (; line.began_before(stale); ++expired_) line.pop();
@@ -84,10 +84,10 @@ class ReferralQueue {
   static size_t cost_of(const Referral& referral) { return sizeof referral + referral.bytes.size(); }
 
   Line& line_for(const Referral& referral) {
-    const auto& [errand, arrival, bytes] = referral;
-    if (errand == Errand::message) return lines_[3];
-    if (errand == Errand::handshake_lookup || errand == Errand::claimed_syn) return lines_[1];
-    if (errand != Errand::reserved_lookup) return lines_[2];
+    const auto& [slow_task, arrival, bytes] = referral;
+    if (slow_task == SlowTask::message) return lines_[3];
+    if (slow_task == SlowTask::handshake_lookup || slow_task == SlowTask::claimed_syn) return lines_[1];
+    if (slow_task != SlowTask::reserved_lookup) return lines_[2];
     // A stamp that could not be followed is nearly always that of a backend which has left the set.
     return lines_.at(!arrival.bounced && Stamp::is_one(arrival.packet.timestamp_echo, arrival.hash) ? 4 : 0);
   }

@@ -4,8 +4,8 @@
 
 #include "balancer/floods/range_table.hpp"
 #include "daemon/alarm.hpp"
-#include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/engines/xdp_engine.hpp"
+#include "daemon/balancer/latest_worker.hpp"
 #include "daemon/metrics.hpp"
 #include "packet/balancer/floods/screen.hpp"
 

@@ -19,13 +19,13 @@ class SendCrew {
  public:
   using Progress = std::function<void()>;
 
-  // Control messages leave by `control_socket`, and phones' packets by sockets of the crew's own. After every few
+  // Control messages leave by `control_socket`, and clients' packets by sockets of the crew's own. After every few
   // datagrams, a hand calls `hands_progress`, and the control thread `own_progress`.
   SendCrew(Ipv4 address, int control_socket, unsigned threads, const Progress& hands_progress, Progress own_progress);
 
   void send(std::vector<Datagram> messages, std::vector<Datagram> packets);
 
-  // How many of phones' packets the kernel has refused.
+  // How many of clients' packets the kernel has refused.
   [[nodiscard]] uint64_t failures() const { return failures_; }
 
  private:

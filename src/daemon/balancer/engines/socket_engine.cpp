@@ -20,7 +20,7 @@ bool is_bounced_syn(const uint8_t* datagram, const uint8_t* end) {
          parse(datagram + label_size, end, packet) == Drop::none && packet.opens();
 }
 
-// What follows a frame's Ethernet header and any VLAN tag. Empty unless that is IP, and long enough to be a phone's.
+// What follows a frame's Ethernet header and any VLAN tag. Empty unless that is IP, and long enough to be a client's.
 ByteView ip_packet_in(ByteView frame) {
   constexpr uint16_t ethertype_vlan = 0x8100;
   constexpr size_t tag_size = 4;
@@ -110,7 +110,7 @@ void SocketEngine::Worker::take_datagram(Ipv4 source, uint8_t tos, std::span<uin
   if (are_bounces_stale_ && is_bounced_syn(datagram.data(), end)) return counts_.drops.count(Drop::out_of_order);
   Arrival arrival;
   Verdict verdict = decide_datagram(view_, source, datagram.data(), end, arrival, screen);
-  const bool is_packet = verdict.reason == Drop::none && verdict.errand != Errand::message;
+  const bool is_packet = verdict.reason == Drop::none && verdict.slow_task != SlowTask::message;
   if (is_packet && !inherit_ecn(ecn_in(tos), &datagram[arrival.packet_at], end)) {
     verdict = Verdict::drop(Drop::bad_tunnel);
   }
@@ -176,11 +176,12 @@ void SocketEngine::Worker::act(Verdict verdict, const Arrival& arrival, std::spa
     verdict = Verdict::drop(Drop::first_syn);
   }
   // A packet with a label has been observed already, by the balancer that had it from a router.
-  if (arrival.packet_at == 0 && verdict.errand != Errand::message) observe(verdict, datagram);
+  if (arrival.packet_at == 0 && verdict.slow_task != SlowTask::message) observe(verdict, datagram);
   if (verdict.reason != Drop::none) return counts_.drops.count(verdict.reason);
   const auto packet = datagram.subspan(arrival.packet_at, arrival.packet.length);
-  if (verdict.errand == Errand::relay_reply) return replies_.add(arrival, packet);
-  if (verdict.errand != Errand::none) referrals_.push_back({verdict.errand, arrival, {packet.begin(), packet.end()}});
+  if (verdict.slow_task == SlowTask::relay_reply) return replies_.add(arrival, packet);
+  if (verdict.slow_task != SlowTask::none)
+    referrals_.push_back({verdict.slow_task, arrival, {packet.begin(), packet.end()}});
   if (!verdict.next_hop) return;
 
   send(with_detour(view_.tables(), verdict, arrival), arrival.hash, packet);

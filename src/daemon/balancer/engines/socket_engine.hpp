@@ -5,10 +5,10 @@
 
 #include "bpf/balancer/pulse.hpp"
 #include "daemon/balancer/engines/backlog.hpp"
-#include "daemon/balancer/host/plain_ip.hpp"
 #include "daemon/balancer/engines/referral_queue.hpp"
 #include "daemon/balancer/engines/reply_sender.hpp"
 #include "daemon/balancer/engines/screening.hpp"
+#include "daemon/balancer/host/plain_ip.hpp"
 #include "daemon/balancer/vital_sign.hpp"
 #include "daemon/queue_age.hpp"
 #include "os/sockets/spread_sender.hpp"

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "bpf/balancer/exits.hpp"
-#include "daemon/balancer/host/host_claim.hpp"
 #include "daemon/balancer/engines/xdp_engine.hpp"
+#include "daemon/balancer/host/host_claim.hpp"
 #include "fleet/base/error.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/net/routing.hpp"

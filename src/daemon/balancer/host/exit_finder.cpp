@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
-#include "daemon/balancer/monotonic.hpp"
 #include "daemon/balancer/host/uplinks.hpp"
+#include "daemon/balancer/monotonic.hpp"
 #include "daemon/host_names.hpp"
 #include "os/net/traffic_control.hpp"
 #include "os/net/xdp.hpp"

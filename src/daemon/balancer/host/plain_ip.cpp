@@ -19,7 +19,7 @@
 namespace hover {
 namespace {
 
-// Larger than any network's, so that this host never tells a phone that its packet is too big.
+// Larger than any network's, so that this host never tells a client that its packet is too big.
 constexpr uint32_t service_mtu = 9216;
 static_assert(service_mtu <= PacketBuffers::capacity);
 
@@ -164,7 +164,7 @@ void ServiceDevice::mend(const Address& address) {
     throw Error("{0} is routed elsewhere than into {1}. Remove what `ip route get {0}` shows", address, service_device);
 }
 
-// Has the kernel forward segments from the address to itself, as it must a phone's.
+// Has the kernel forward segments from the address to itself, as it must a client's.
 void ServiceDevice::probe(const Service& service, const Address& address, bool overflowed) {
   Family& family = address.is_ipv4() ? ipv4_ : ipv6_;
   const uint64_t arrived = family.probes.exchange(0);
@@ -187,7 +187,7 @@ void ServiceDevice::probe(const Service& service, const Address& address, bool o
     family.sent |= uint64_t{1} << number;
     if (number % probes.size() == 0 && (family.lost >> number) % (1U << probes.size()) == 0)
       family.has_sound_port = true;
-    std::ignore = queues_.front().write(build_from_phone(service, {address, kind.port, port}, number, kind.flags));
+    std::ignore = queues_.front().write(build_from_client(service, {address, kind.port, port}, number, kind.flags));
   }
   if (family.lossy_rounds < most_lossy_rounds) return;
   throw Error(

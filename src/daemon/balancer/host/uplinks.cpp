@@ -40,7 +40,7 @@ std::vector<Link> find_entrances(const NodeOptions& options, std::span<const Lin
     }
   };
   add_once(entrances, find_link(links, device_with(options.address).value_or("")));
-  add_ways_to(options.fleet.routers.empty() ? std::span<const Ipv4>(&any_phone, 1) : options.fleet.routers);
+  add_ways_to(options.fleet.routers.empty() ? std::span<const Ipv4>(&any_client, 1) : options.fleet.routers);
   add_ways_to(options.fleet.balancers);
   if (entrances.empty()) add_ways_to(options.fleet.controllers);
   return entrances;

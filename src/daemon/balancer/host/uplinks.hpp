@@ -19,8 +19,8 @@ inline constexpr std::string_view no_interface = "none";
 
 [[nodiscard]] std::vector<std::string> named_devices(const NodeOptions& options);
 
-// The Ethernet devices by which phones' packets are expected: those that the operator named, or else the one with the
-// balancer's address and those that lead to phones, routers and other balancers.
+// The Ethernet devices by which clients' packets are expected: those that the operator named, or else the one with the
+// balancer's address and those that lead to clients, routers and other balancers.
 [[nodiscard]] std::vector<Link> find_entrances(const NodeOptions& options, std::span<const Link> links);
 
 // The cards under those.

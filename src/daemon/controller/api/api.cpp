@@ -246,17 +246,17 @@ void Api::trace(std::map<std::string, std::string> query, const SharedServices& 
                 const Respond& respond) {
   const std::string service = query["service"];
   const std::vector<Flow> flows = parse_flows(query["client"], query["port"], *services, service);
-  const auto describe = [service, stale, others = services->size() - 1, phone = flows.front().phone](
+  const auto describe = [service, stale, others = services->size() - 1, client = flows.front().client](
                             std::span<const FlowReport> reports, const SharedSet& set, uint64_t unix_s, bool knows_time,
                             const std::vector<Ipv4>& unreached) {
     boost::json::object object = explain_json(reports, set, unreached);
     object["service"] = service;
     object["other_services"] = others;
-    object["blocks"] = blocks_of(phone, set, unix_s);
+    object["blocks"] = blocks_of(client, set, unix_s);
     object["stale"] = stale || (!knows_time && !object["blocks"].as_array().empty());
     return answer(object);
   };
-  const auto inquire = flows.front().phone_port == 0 ? &Controller::explain_phone : &Controller::explain;
+  const auto inquire = flows.front().client_port == 0 ? &Controller::explain_client : &Controller::explain;
   loop_.ask([=](Controller& controller, Ticket ticket, Instant time) { (controller.*inquire)(ticket, flows, time); },
             [this, respond, describe](const Controller& controller, Controller::Answer found, Instant time) {
               if (const auto* failed = std::get_if<Outcome>(&found.result)) return respond(refusal(failed->effect));

@@ -1,8 +1,8 @@
 #pragma once
 
+#include "daemon/controller/api/tokens.hpp"
 #include "daemon/controller/controller_loop.hpp"
 #include "daemon/controller/store/store_host.hpp"
-#include "daemon/controller/api/tokens.hpp"
 
 namespace hover {
 

@@ -211,8 +211,8 @@ json::object flow_json(const FlowReport& report, const SharedSet& set) {
                         {"tracked", first_address(said.tracked)}, {"claimants", list_of(said.claimants, address_json)}};
   };
   const Flow& flow = report.flow;
-  const std::string host = flow.phone.is_ipv4() ? to_string(flow.phone) : fmt::format("[{}]", flow.phone);
-  return {{"client", fmt::format("{}:{}", host, flow.phone_port)},
+  const std::string host = flow.client.is_ipv4() ? to_string(flow.client) : fmt::format("[{}]", flow.client);
+  return {{"client", fmt::format("{}:{}", host, flow.client_port)},
           {"port", flow.service_port},
           {"holders", std::move(holders)},
           {"silent_gates", std::move(silent)},

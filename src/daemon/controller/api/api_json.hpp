@@ -4,8 +4,8 @@
 #include <boost/json/object.hpp>
 #include <span>
 
-#include "control/inspect/explainer.hpp"
 #include "control/commits/request_log.hpp"
+#include "control/inspect/explainer.hpp"
 #include "control/view.hpp"
 
 namespace hover {

@@ -7,15 +7,15 @@
 #include <boost/json.hpp>
 #include <charconv>
 
-#include "control/commits/archive.hpp"
 #include "control/changes/block_edit.hpp"
+#include "control/commits/archive.hpp"
 #include "control/upgrade/import_store.hpp"
 #include "daemon/config.hpp"
 #include "daemon/controller/api/api_fields.hpp"
 #include "daemon/controller/api/api_services.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/view.hpp"
-#include "fleet/base/text.hpp"
 #include "os/http/base64.hpp"
 
 namespace hover {
@@ -185,19 +185,19 @@ uint64_t date_in(const json::object& object) {
   return value->as_int64();
 }
 
-Flow parse_client(const std::string& client) {
-  const bool bare = parse_address(client) || client.ends_with(']');
-  const size_t colon = bare ? client.size() : client.rfind(':');
-  std::string_view host = std::string_view(client).substr(0, colon);
+Flow parse_client(const std::string& text) {
+  const bool bare = parse_address(text) || text.ends_with(']');
+  const size_t colon = bare ? text.size() : text.rfind(':');
+  std::string_view host = std::string_view(text).substr(0, colon);
   const bool bracketed = host.starts_with('[') && host.ends_with(']');
   if (bracketed) host = host.substr(1, host.size() - 2);
-  const std::optional<Address> phone = parse_address(host);
-  if (colon == std::string::npos || !phone || (!bare && !bracketed && host.find(':') != std::string_view::npos)) {
+  const std::optional<Address> client = parse_address(host);
+  if (colon == std::string::npos || !client || (!bare && !bracketed && host.find(':') != std::string_view::npos)) {
     throw Error("client: must be an address, or like 203.0.113.9:51724 or [2001:db8::9]:51724");
   }
-  const auto phone_port =
-      static_cast<uint16_t>(bare ? 0 : parse_number("client's port", client.substr(colon + 1), UINT16_MAX));
-  return {*phone, phone_port};
+  const auto client_port =
+      static_cast<uint16_t>(bare ? 0 : parse_number("client's port", text.substr(colon + 1), UINT16_MAX));
+  return {*client, client_port};
 }
 
 std::vector<Prefix> prefixes_in(const json::object& object) {
@@ -295,7 +295,7 @@ CaptureRequest parse_capture(std::string_view body) {
   CaptureRequest request{request_id_in(object), parse_client(text_in(object, "client")),
                          number_in(object, "received", 0, UINT32_MAX), flag_in(object, "stop").value_or(false)};
   if (request.id.empty()) throw Error("request_id: must be given");
-  if (!request.flow.phone) throw Error("client: must be one phone's address");
+  if (!request.flow.client) throw Error("client: must be one phone's address");
   return request;
 }
 
@@ -363,11 +363,11 @@ std::vector<Flow> parse_flows(const std::string& client, const std::string& port
 
   const auto service = std::ranges::find(services, name, &ServiceEntry::name);
   if (service == services.end()) throw Error("service: there is none of that name; see `hover service list`");
-  const auto family = from.phone.is_ipv4() ? &ServiceEntry::ipv4 : &ServiceEntry::ipv6;
+  const auto family = from.client.is_ipv4() ? &ServiceEntry::ipv4 : &ServiceEntry::ipv6;
   const uint32_t called = *service.*family == services.front().*family ? 0 : called_name(*service.*family);
   std::vector<Flow> flows;
   for (const ServiceListener& listener : service->listeners) {
-    if (wanted == 0 || listener.port == wanted) flows.push_back({from.phone, from.phone_port, listener.port, called});
+    if (wanted == 0 || listener.port == wanted) flows.push_back({from.client, from.client_port, listener.port, called});
   }
   if (flows.empty()) throw Error("port: {} is not one of the service's ports", wanted);
   return flows;

@@ -4,8 +4,8 @@
 #include <string_view>
 
 #include "control/changes/change.hpp"
-#include "control/placement/rebalancer.hpp"
 #include "control/inspect/traffic_watch.hpp"
+#include "control/placement/rebalancer.hpp"
 #include "fleet/fleet_config.hpp"
 
 namespace hover {
@@ -26,7 +26,7 @@ inline constexpr size_t max_backup_mib = 128;  // Enough for Archive::max_bytes 
 [[nodiscard]] std::vector<Ipv4> parse_addresses(const std::string& list);
 
 // The flows from "ADDRESS:PORT" or "[ADDRESS]:PORT" to one of the service's ports, or to each if `port` is empty.
-// From a bare address, the phone's port in them is 0.
+// From a bare address, the client's port in them is 0.
 [[nodiscard]] std::vector<Flow> parse_flows(const std::string& client, const std::string& port,
                                             const Services& services, std::string_view name);
 

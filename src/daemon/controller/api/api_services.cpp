@@ -4,8 +4,8 @@
 
 #include "control/health/service_view.hpp"
 #include "daemon/controller/api/api_fields.hpp"
-#include "fleet/set/service_text.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/service_text.hpp"
 
 namespace hover {
 namespace {

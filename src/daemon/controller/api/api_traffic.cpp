@@ -99,7 +99,7 @@ void Api::capture(HttpRequest& request, const Respond& respond) {
     try {
       render(respond,
              [progress = controller.traffic().capture(asked, nodes, time)] { return answer(capture_json(progress)); });
-      if (!asked.received) spdlog::info("{} captures the packets of {}", who, asked.flow.phone);
+      if (!asked.received) spdlog::info("{} captures the packets of {}", who, asked.flow.client);
     } catch (const Error& error) {
       respond(error_response(409, error.what()));
     }

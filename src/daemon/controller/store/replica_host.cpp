@@ -113,18 +113,18 @@ void ReplicaHost::write(const replication::DiskWrite& write) {
 
 void ReplicaHost::launch(const Replica::Launch& launch) {
   if (etcd_) etcd_->kill_now();
-  etcd_term_ = launch.charter.term;
+  etcd_term_ = launch.term_record.term;
   if (launch.is_refused) return report_exit("is not started, since it cannot run beside the other controllers' etcd");
   const std::string name = fmt::format("windhover-{}-{:016x}", etcd_term_.generation, etcd_term_.token);
   std::vector<std::string> peer_urls;
-  peer_urls.reserve(launch.charter.members.size());
-  for (const Ipv4 member : launch.charter.members) peer_urls.push_back(etcd_url(member, etcd_peer_port));
+  peer_urls.reserve(launch.term_record.members.size());
+  for (const Ipv4 member : launch.term_record.members) peer_urls.push_back(etcd_url(member, etcd_peer_port));
   const std::filesystem::path data = launch.is_trial ? folder_.etcd_trial() : folder_.etcd_data();
   try {
     if (!launch.resumes) {
       // Neither may keep the room that the other needs.
       for (const auto& unused : {folder_.etcd_trial(), folder_.etcd_data()}) std::filesystem::remove_all(unused);
-      const std::vector<Ipv4>& members = launch.charter.members;
+      const std::vector<Ipv4>& members = launch.term_record.members;
       std::this_thread::sleep_for((std::ranges::find(members, options_.address) - members.begin()) * launch_stagger);
     }
     // The controllers' own copies are what lasts, and etcd's files are never used after a reboot.
@@ -132,7 +132,7 @@ void ReplicaHost::launch(const Replica::Launch& launch) {
     if (launch.is_trial) return;
     spdlog::info("etcd {} {} the cluster {}, of {}", program_.version(),
                  launch.resumes ? "returns to" : "starts as one of the first members of", name,
-                 fmt::join(launch.charter.members, ", "));
+                 fmt::join(launch.term_record.members, ", "));
   } catch (const std::exception& error) {
     report_exit(fmt::format("could not be started: {}", error.what()));
   }

@@ -97,13 +97,13 @@ DiskReport EtcdMember::report(const EtcdFolder::Survey& survey) const {
                      .disk = survey.disk,
                      .log = survey.disk == Disk::empty ? LogEnd{} : survey.log,
                      .voting = voting_,
-                     .founding = survey.charter.has_value(),
+                     .founding = survey.term_record.has_value(),
                      .failing = failures_ >= max_failures,
                      .bootstrap = options_.bootstrap},
           .position = survey.best.position,
           .intact = survey.best.intact,
           .in_quorum = in_quorum_,
-          .charter = survey.charter.value_or(Charter{survey.cluster}),
+          .term_record = survey.term_record.value_or(TermRecord{survey.cluster}),
           .controllers = options_.controllers};
 }
 
@@ -190,11 +190,12 @@ void EtcdMember::offer_unmerged() {
 }
 
 bool EtcdMember::begin_serving(const EtcdGlance& glance) {
-  if (const std::optional<Charter> charter = folder_.charter(); charter && glance.is_blank()) {
+  if (const std::optional<TermRecord> term_record = folder_.term_record(); term_record && glance.is_blank()) {
     const Salvage origin = folder_.saved().value_or(Salvage{});
-    if (charter->origin.sequence > 0 && origin.position != charter->origin) throw DamagedChain();
-    const StoreLoss loss = charter->lossy ? StoreLoss::likely : StoreLoss::possible;
-    local_.found(charter->cluster, charter->origin.sequence > 0 ? recovered(origin.record.bytes, loss) : Bytes{});
+    if (term_record->origin.sequence > 0 && origin.position != term_record->origin) throw DamagedChain();
+    const StoreLoss loss = term_record->lossy ? StoreLoss::likely : StoreLoss::possible;
+    local_.found(term_record->cluster,
+                 term_record->origin.sequence > 0 ? recovered(origin.record.bytes, loss) : Bytes{});
   }
   const std::vector<EtcdMemberInfo> members = local_.members();
   if (members.size() > everyone_.size()) {
@@ -282,7 +283,7 @@ std::optional<EtcdMember::Quorum> EtcdMember::find_quorum(const Reports& reports
     Quorum quorum{&peer.etcd, decode_checked<Founding>(glance->founding).value_or(Founding{}), peer.etcd.members()};
     // An older release calls such a cluster a quorum, even once a later one has replaced it.
     if (voters_among(quorum.members) < majority_of(everyone_.size()) &&
-        quorum.cluster < reports.front().charter.cluster)
+        quorum.cluster < reports.front().term_record.cluster)
       continue;
     const auto mine = std::ranges::find(quorum.members, peer_url_, &EtcdMemberInfo::peer_url);
     if (mine != quorum.members.end()) quorum.mine = *mine;
@@ -380,34 +381,37 @@ void EtcdMember::consider_starting() {
     case Start::follow:
       if (quorum) return found({quorum->cluster}, survey.best);
       const Reports disks = with_leavers_as_disks(reports);
-      const Charter charter = start == Start::found ? draw_charter(disks, random_seed()) : open_charter(disks).value();
-      return found(charter, charter.origin == survey.best.position ? survey.best : fetch_origin(charter, reports));
+      const TermRecord term_record =
+          start == Start::found ? draw_term_record(disks, random_seed()) : open_term_record(disks).value();
+      return found(term_record,
+                   term_record.origin == survey.best.position ? survey.best : fetch_origin(term_record, reports));
   }
 }
 
 void EtcdMember::resume(const EtcdFolder::Survey& survey) {
   say("starts on its disk");
   if (survey.disk == Disk::proven) {
-    folder_.seal(survey.charter ? survey.charter->cluster.token : survey.member, survey.log.index);
+    folder_.seal(survey.term_record ? survey.term_record->cluster.token : survey.member, survey.log.index);
   }
   launch(everyone_);
 }
 
-Salvage EtcdMember::fetch_origin(const Charter& charter, const Reports& reports) {
-  if (charter.origin.sequence == 0) return {};
+Salvage EtcdMember::fetch_origin(const TermRecord& term_record, const Reports& reports) {
+  if (term_record.origin.sequence == 0) return {};
   const Ipv4 holder = best_disk(reports).member.address;
   const auto peer = std::ranges::find(peers_, holder, &Peer::address);
   auto origin = peer != peers_.end() ? decode<Salvage>(ask(*peer, "chain")) : std::nullopt;
-  if (!origin || origin->position != charter.origin) throw Error("{} did not give the data that it had named", holder);
+  if (!origin || origin->position != term_record.origin)
+    throw Error("{} did not give the data that it had named", holder);
   return std::move(*origin);
 }
 
-void EtcdMember::found(const Charter& charter, const Salvage& keep) {
-  say(fmt::format("starts as one of the first members of the cluster {}{}", cluster_token(charter.cluster),
-                  charter.lossy ? ", whose data may lack changes, since too many disks were lost" : ""));
+void EtcdMember::found(const TermRecord& term_record, const Salvage& keep) {
+  say(fmt::format("starts as one of the first members of the cluster {}{}", cluster_token(term_record.cluster),
+                  term_record.lossy ? ", whose data may lack changes, since too many disks were lost" : ""));
   folder_.clear(keep);
-  folder_.set_charter(charter);
-  folder_.seal(charter.cluster.token, 0);
+  folder_.set_term_record(term_record);
+  folder_.seal(term_record.cluster.token, 0);
   stuck_since_.reset();
   failures_ = 0;
   ++foundings_;
@@ -448,12 +452,12 @@ void EtcdMember::rejoin(const Quorum& quorum, const Reports& reports, const Salv
 // etcd heeds the list, the state and the token only while it has no log.
 void EtcdMember::launch(const std::vector<std::string>& peer_urls) {
   local_ = {options_.address, options_.tls, local_patience};
-  const std::optional<Charter> charter = folder_.charter();
-  std::vector<std::string> arguments = {fmt::format("--initial-cluster-state={}", charter ? "new" : "existing")};
+  const std::optional<TermRecord> term_record = folder_.term_record();
+  std::vector<std::string> arguments = {fmt::format("--initial-cluster-state={}", term_record ? "new" : "existing")};
   // etcd would add no learner while any voter is out of reach, though more than three have a quorum without two.
   // Nor would it remove a leaver in the first seconds after a start.
   if (everyone_.size() > 3 || everyone_.size() == 1) arguments.emplace_back("--strict-reconfig-check=false");
-  if (charter) arguments.push_back("--initial-cluster-token=" + cluster_token(charter->cluster));
+  if (term_record) arguments.push_back("--initial-cluster-token=" + cluster_token(term_record->cluster));
   voting_ = !folder_.learner();
   etcd_ = program_.start(folder_.data(), peer_urls, std::move(arguments));
   well_at_ = now();

@@ -73,8 +73,8 @@ class EtcdMember : public StoreHost {
                              const std::optional<Quorum>& quorum);
   void consider_starting();
   void resume(const EtcdFolder::Survey& survey);
-  [[nodiscard]] Salvage fetch_origin(const Charter& charter, const Reports& reports);
-  void found(const Charter& charter, const Salvage& keep);
+  [[nodiscard]] Salvage fetch_origin(const TermRecord& term_record, const Reports& reports);
+  void found(const TermRecord& term_record, const Salvage& keep);
   void rejoin(const Quorum& quorum, const Reports& reports, const Salvage& keep);
   void launch(const std::vector<std::string>& peer_urls);
   void stop_etcd();

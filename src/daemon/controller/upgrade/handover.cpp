@@ -80,9 +80,9 @@ void Handover::convert(const ControlKey& key) const {
     const uint64_t line = salvage.position.cluster.line | 1;
     copy.pending = {.at = {order, 1, random_seed(), line}, .body = import_store(salvage.record.bytes)};
   }
-  const replication::Charter charter{.controllers = static_cast<uint32_t>(options_.controllers.size())};
-  replication::DiskWrite write{.replaces = true, .promise = {charter, copy.held(), closed_at_ && salvage.intact}};
-  replication::append_entry(write.bytes, {.charter = charter, .snapshot = copy}, key);
+  const replication::TermRecord term_record{.controllers = static_cast<uint32_t>(options_.controllers.size())};
+  replication::DiskWrite write{.replaces = true, .promise = {term_record, copy.held(), closed_at_ && salvage.intact}};
+  replication::append_entry(write.bytes, {.term_record = term_record, .snapshot = copy}, key);
   folder.write(write);
 }
 

@@ -7,7 +7,7 @@ namespace hover {
 Bytes FormerClaims::restore(GatePrograms& programs, Bytes stored, bool is_first_process, Instant now) {
   const auto in_seconds = [](Instant time) { return static_cast<uint64_t>(time.time_since_epoch() / 1s); };
   if (is_first_process) {
-    Writer(copy_).write(in_seconds(now + time_to_tell_phone));
+    Writer(copy_).write(in_seconds(now + time_to_tell_client));
     copy_.insert(copy_.end(), stored.begin(), stored.end());
     return stored;
   }

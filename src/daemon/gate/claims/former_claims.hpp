@@ -5,8 +5,9 @@
 
 namespace hover {
 
-// A second copy of the claims that earlier boots left in the gate's folder. No census could bring those back, and their
-// phones are reset only by them. The programs hold the copy, so it outlasts the loss of the process and the folder.
+// A second copy of the claims that earlier boots left in the gate's folder. No socket dump could bring those back, and
+// their clients are reset only by them. The programs hold the copy, so it outlasts the loss of the process and the
+// folder.
 class FormerClaims {
  public:
   // Returns `stored`, which is the folder's file, together with any copy that the last process left.

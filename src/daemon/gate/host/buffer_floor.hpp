@@ -6,9 +6,10 @@
 
 namespace hover {
 
-// A splice offers its phone whole KiB, which is more than a tiny receive buffer takes. If the server shrank that buffer
-// after the phone had been offered a wide window, the phone must repeat a whole flight through it. It then loses a part
-// of every window, and without timestamps its timeout doubles each time (journal/bugs/shrunk_buffer_backs_off.md).
+// A splice offers its client whole KiB, which is more than a tiny receive buffer takes. If the server shrank that
+// buffer after the client had been offered a wide window, the client must repeat a whole flight through it. It then
+// loses a part of every window, and without timestamps its timeout doubles each time
+// (journal/bugs/shrunk_buffer_backs_off.md).
 //
 // So once such a socket has lost a segment, all of them get a buffer that holds several.
 class BufferFloor {

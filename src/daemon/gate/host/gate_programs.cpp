@@ -49,7 +49,7 @@ void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32
   } else {
     object.set_value_size(tables_map, layout.size());
   }
-  object.set_value_size(room_map, WaitingRoom::size_for(layout.rows));
+  object.set_value_size(room_map, RetryQueue::size_for(layout.rows));
   if (const auto room = find_map(earlier, room_map)) object.reuse(room_map, *room);
   object.set_value_size(services_map, sizeof(ServiceTable));
   if (const auto services = find_map(earlier, services_map)) object.reuse(services_map, *services);
@@ -92,7 +92,7 @@ GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earli
       first_(load_object(embedded::gate_bpf(), [&](BpfObject& object) { prepare_first(object, layout_, earlier); })),
       rest_(earlier.empty() ? std::shared_future<BpfObject>() : load_the_rest(first_, layout_)),
       tables_(first_.map_fd(tables_map), layout_.size()),
-      room_(first_.map_fd(room_map), WaitingRoom::size_for(layout_.rows)),
+      room_(first_.map_fd(room_map), RetryQueue::size_for(layout_.rows)),
       services_(first_.map_fd(services_map), sizeof(ServiceTable)),
       overflow_(first_.map_fd(overflow_map), Overflow::size_for(layout_.rows)),
       ways_(first_.map_fd(ways_map), sizeof(ReplyWays)),

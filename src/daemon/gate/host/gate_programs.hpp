@@ -35,7 +35,7 @@ class GatePrograms {
 
   [[nodiscard]] GateView view() const {
     return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_,
-            reinterpret_cast<WaitingRoom*>(room_.bytes().data()),
+            reinterpret_cast<RetryQueue*>(room_.bytes().data()),
             reinterpret_cast<ServiceTable*>(services_.bytes().data()),
             reinterpret_cast<Overflow*>(overflow_.bytes().data())};
   }
@@ -51,7 +51,7 @@ class GatePrograms {
   // Waits for as long as is_loading(), and throws Error if the kernel has refused a program.
   [[nodiscard]] const BpfObject& object() const { return rest_.valid() ? rest_.get() : first_; }
 
-  // The devices by which phones' packets come in, since a server may bind its sockets to one. Any thread may call it.
+  // The devices by which clients' packets come in, since a server may bind its sockets to one. Any thread may call it.
   void look_through(std::vector<unsigned> devices);
   [[nodiscard]] SocketQuestion look(const Address& service, const Flow& flow) const;
   // Answers each as look() would.

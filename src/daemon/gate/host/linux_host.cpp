@@ -27,7 +27,7 @@ std::unique_ptr<Closer> LinuxHost::make_closer() {
   return make_socket_closer(std::min(usable_cores(), most_threads));
 }
 
-void LinuxHost::send_to_phone(const Address& service, const Flow& flow, const BareSegment& segment) {
+void LinuxHost::send_to_client(const Address& service, const Flow& flow, const BareSegment& segment) {
   BareSegment limited = segment;
   if ((segment.flags & tcp::syn) != 0) {
     const SegmentLimits& limits = programs_.local().segment_limits;

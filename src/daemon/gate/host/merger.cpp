@@ -15,7 +15,7 @@ namespace {
 
 constexpr uint64_t lease_ms = 1000;
 constexpr uint16_t filter_priority =
-    gate_filter_priority + 1;  // Wiring clears its own from devices that it does not know.
+    gate_filter_priority + 1;  // Host setup clears its own from devices that it does not know.
 
 FilterPlace filter_place() { return {device_index(Merger::exit), Side::ingress, filter_priority}; }
 

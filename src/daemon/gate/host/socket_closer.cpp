@@ -20,7 +20,7 @@ class SocketCloser final : public Closer {
   SocketCloser(const SocketCloser&) = delete;
   ~SocketCloser() override { stop(); }
 
-  void close(const HeldAddresses& held, std::span<const Sighting> sockets, Instant until) override {
+  void close(const HeldAddresses& held, std::span<const SocketEntry> sockets, Instant until) override {
     std::erase_if(threads_, [](const auto& thread) { return thread.wait_for(0s) == std::future_status::ready; });
     const std::scoped_lock lock(mutex_);
     unfinished_ += sockets.size();
@@ -53,7 +53,7 @@ class SocketCloser final : public Closer {
  private:
   struct Batch {
     HeldAddresses held;
-    std::vector<Sighting> sockets;
+    std::vector<SocketEntry> sockets;
     Instant until;
   };
 

@@ -1,5 +1,5 @@
-// The kernel's checks of an IPv4 packet's source. Phones' packets arrive on the fleet's devices, and the way back leads
-// into the gate's, so a strict reverse-path filter drops them. These throw Error if a setting cannot be changed.
+// The kernel's checks of an IPv4 packet's source. Clients' packets arrive on the fleet's devices, and the way back
+// leads into the gate's, so a strict reverse-path filter drops them. These throw Error if a setting cannot be changed.
 #pragma once
 
 #include <span>

@@ -22,7 +22,7 @@ OwnCalls::OwnCalls(int map_fd, Ipv4 self, std::span<const Address> addresses,
   for (const Address& address : addresses) {
     if (std::ranges::count(*doors, address, &FarDoor::address) == 0) continue;
     const Address source =
-        address.is_ipv4() ? Address::of(self) : route_to_ipv6_phones().value_or(RouteFacts{}).ipv6_source;
+        address.is_ipv4() ? Address::of(self) : route_to_ipv6_clients().value_or(RouteFacts{}).ipv6_source;
     const bool is_link_local = !source.is_ipv4() && load16(source.data()) >> 6 == 0xfe80 >> 6;
     if (source && !is_link_local && std::ranges::count(addresses, source) == 0) sources_.push_back({address, source});
   }

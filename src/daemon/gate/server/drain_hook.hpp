@@ -8,7 +8,7 @@
 
 namespace hover {
 
-// Tells the server that its backend is draining, so that it can say goodbye to its phones. It posts once for each
+// Tells the server that its backend is draining, so that it can say goodbye to its clients. It posts once for each
 // drain, on a thread of its own, and tries again until the server agrees or the drain is over. A goodbye
 // ends connections, so each try needs a quorum's fresh word.
 class DrainHook {

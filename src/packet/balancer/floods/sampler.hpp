@@ -62,7 +62,7 @@ template <typename Copy, typename Clock>
 HOVER_INLINE void observe(Sampler& sampler, Tap& tap, uint32_t number, Fate fate, BackendId backend, const uint8_t* ip,
                           const uint8_t* end, uint64_t length, Copy copy, Clock clock) {
   if (ip + Tap::shortest_packet > end) return;
-  if (tap.wants(Tap::Way::from_phone, ip, end)) tap.ring.add({clock(), length}, length, copy);
+  if (tap.wants(Tap::Way::from_client, ip, end)) tap.ring.add({clock(), length}, length, copy);
   sampler.offer(number, fate, backend, length, copy);
 }
 

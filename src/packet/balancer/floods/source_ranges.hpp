@@ -1,4 +1,4 @@
-// Sets of phones' addresses as flat words, which XDP and the threads search alike. A table is never changed, only
+// Sets of clients' addresses as flat words, which XDP and the threads search alike. A table is never changed, only
 // replaced. balancer/floods/range_table.cpp builds it.
 //
 // Each set has a head, and then sorted ranges that do not overlap. An IPv4 range is one word, and a directory by the

@@ -7,7 +7,7 @@ namespace hover {
 
 // Chooses what a balancer loses when SYNs come faster than they can be passed on and answered. A queue that overflows
 // loses live connections' packets as readily as a flood's. So a part of the SYNs pass only when they are sent again: a
-// phone does that within a second, and a flood of fake flows does not. In zeroed memory it sheds none.
+// client does that within a second, and a flood of fake flows does not. In zeroed memory it sheds none.
 class SynSieve {
  public:
   static constexpr uint32_t whole = 1U << 16;
@@ -30,7 +30,7 @@ class SynSieve {
   void set_shed_part(uint32_t of_whole, uint32_t service = 0) { shed_parts_[service].set(of_whole); }
 
  private:
-  // With a million shed in a second, four phones in five are remembered until their second try.
+  // With a million shed in a second, four clients in five are remembered until their second try.
   static constexpr uint32_t cell_count = 1U << 22;
 
   [[nodiscard]] HOVER_INLINE uint32_t shed_part(uint32_t service) const {

@@ -1,8 +1,8 @@
 // Where the packet path notes the probes that routers have brought back. See balancer/withdrawal/router_link.hpp.
 #pragma once
 
-#include "packet/tcp/reply_probe.hpp"
 #include "packet/shared.hpp"
+#include "packet/tcp/reply_probe.hpp"
 
 namespace hover {
 

@@ -6,7 +6,7 @@
 
 namespace hover {
 
-// The unit in which a balancer dates SYNs and changes. It is fine enough to end a wait between two tries of a phone.
+// The unit in which a balancer dates SYNs and changes. It is fine enough to end a wait between two tries of a client.
 inline constexpr uint32_t beat_ms = 125;
 
 // In zeroed memory nothing has changed.

@@ -42,11 +42,11 @@ class RecentSyns {
 
  private:
   static constexpr uint32_t size = 1U << 19;
-  static constexpr uint32_t known_beats = 130'000 / beat_ms;  // No phone repeats a SYN for longer.
+  static constexpr uint32_t known_beats = 130'000 / beat_ms;  // No client repeats a SYN for longer.
   // These two count from the last copy that a gate in service was sent, since the earlier ones may have been lost.
-  // A phone that is still unanswered after its try at 3 s is better off elsewhere.
+  // A client that is still unanswered after its try at 3 s is better off elsewhere.
   static constexpr uint32_t recent_beats = 3'625 / beat_ms;
-  // With a round trip of under 3 s, a phone makes that try only if that copy drew no answer. Its next is at 7 s.
+  // With a round trip of under 3 s, a client makes that try only if that copy drew no answer. Its next is at 7 s.
   static constexpr uint32_t awaited_beats = 2'875 / beat_ms;
   static constexpr uint32_t offered_bit = 1U << 15;
   static constexpr uint32_t moved_bit = 1U << 14;

@@ -1,17 +1,18 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// Two phones have had one 5-tuple, and both have a good cookie. The first to be heard has the socket, but it may be the
-// one that has gone. Nothing that a gate remembers or receives says which came later, so it asks the socket's phone.
+// Two clients have had one 5-tuple, and both have a good cookie. The first to be heard has the socket, but it may be
+// the one that has gone. Nothing that a gate remembers or receives says which came later, so it asks the socket's
+// client.
 #pragma once
 
-#include "packet/gate/tcp/socket_view.hpp"
 #include "packet/gate/tables.hpp"
+#include "packet/gate/tcp/socket_view.hpp"
 
 namespace hover {
 
 enum class Contest : uint8_t {
   wait,       // For the answer to a challenge.
   ask_rival,  // Send the rival something that it must answer.
-  challenge,  // Send the socket's phone something that it must answer.
+  challenge,  // Send the socket's client something that it must answer.
   unopposed,  // The rival has outlasted two challenges that drew nothing, but its packets may all be late ones.
   recall,     // The same, and it is time to ask it for something that no late packet holds.
   outlived,   // It has also outlasted the time that a network is taken to hold a packet.
@@ -19,10 +20,10 @@ enum class Contest : uint8_t {
 
 // Takes a segment that answers `rival`, a cookie that is not the socket's.
 //
-// A contest's name holds the socket's count of segments, so any sign of life from its phone ends it.
+// A contest's name holds the socket's count of segments, so any sign of life from its client ends it.
 //
-// A phone repeats its bytes whether or not it can still be reached, but sends a bare ACK only in answer to the gate.
-// So only such an answer draws a challenge, and no retransmissions of a phone that has lost the 5-tuple can win.
+// A client repeats its bytes whether or not it can still be reached, but sends a bare ACK only in answer to the gate.
+// So only such an answer draws a challenge, and no retransmissions of a client that has lost the 5-tuple can win.
 HOVER_INLINE Contest contest(const GateView& gate, const SocketView& socket, FlowHash hash, uint32_t rival,
                              bool is_answer, bool can_prove, uint64_t now_ms) {
   using enum Handshake::State;

@@ -2,9 +2,9 @@
 // The gate's side of a handshake: the answer to a SYN, and whether a segment finishes one.
 #pragma once
 
-#include "packet/tcp/cookie.hpp"
-#include "packet/gate/tcp/bare_segment.hpp"
 #include "packet/gate/tables.hpp"
+#include "packet/gate/tcp/bare_segment.hpp"
+#include "packet/tcp/cookie.hpp"
 #include "packet/tcp/stamp.hpp"
 
 namespace hover {
@@ -14,14 +14,14 @@ inline constexpr uint8_t own_window_scale = 10;
 inline constexpr uint16_t first_window = 64'240;
 
 // Linux answers no SYN from an unspecified, loopback, multicast or broadcast address.
-HOVER_INLINE bool may_be_phone(const Address& address) {
+HOVER_INLINE bool may_be_client(const Address& address) {
   if (!address.is_ipv4())
     return (address.head & 0xff) != 0xff && (address.head != 0 || __builtin_bswap64(address.tail) > 1);
   const uint32_t ipv4 = __builtin_bswap32(address.tail >> 32);
   return ipv4 != 0 && ipv4 != ~0U && ipv4 >> 24 != 127 && ipv4 >> 28 != 0xe;
 }
 
-HOVER_INLINE bool takes_phones(const GateView& gate, const Flow& flow, uint64_t now_ms) {
+HOVER_INLINE bool takes_clients(const GateView& gate, const Flow& flow, uint64_t now_ms) {
   if (now_ms >= gate.tables->answers_until_ms.get()) return false;
   return (flow.called == 0 && gate.tables->service.has_port(flow.service_port)) ||
          gate.services->is_open(door_key(flow));
@@ -31,9 +31,9 @@ HOVER_INLINE Sealing sealing_at(const GateTables& tables, uint64_t time_ms) {
   return {tables.sealing.life, static_cast<uint16_t>(tables.sealing.period + time_ms / cookie_lifetime_ms)};
 }
 
-HOVER_INLINE uint32_t seal_for(const GateTables& tables, FlowHash hash, uint32_t phone_isn, uint8_t offer,
+HOVER_INLINE uint32_t seal_for(const GateTables& tables, FlowHash hash, uint32_t client_isn, uint8_t offer,
                                uint64_t time_ms) {
-  return sealing_at(tables, time_ms).seal(tables.key, hash, phone_isn, offer);
+  return sealing_at(tables, time_ms).seal(tables.key, hash, client_isn, offer);
 }
 
 // A SYN-ACK's stamp. It comes before every socket's first, and most boots give the flow another.
@@ -53,7 +53,7 @@ HOVER_INLINE uint32_t syn_ack_timestamp(const GateTables& tables, FlowHash hash)
   return handshake_stamp(tables, hash) - (tables.stamps ? 0 : 1);
 }
 
-// Whether the phone had heard nothing but its SYN-ACK when it sent this.
+// Whether the client had heard nothing but its SYN-ACK when it sent this.
 HOVER_INLINE bool echoes_syn_ack(const GateTables& tables, FlowHash hash, const Packet& packet) {
   return packet.timestamp_at != 0 && packet.timestamp_echo == syn_ack_timestamp(tables, hash);
 }
@@ -75,8 +75,8 @@ HOVER_INLINE Syn read_syn(const HostOptions& host, const Packet& packet, Offer o
           static_cast<uint8_t>(host.reflects_traffic_class ? traffic_class & dscp : 0)};
 }
 
-// The phone may go by either answer, so a SYN's copy gets the first one's options, whatever the host has turned off
-// since. But a phone that has given up some options uses them after neither.
+// The client may go by either answer, so a SYN's copy gets the first one's options, whatever the host has turned off
+// since. But a client that has given up some options uses them after neither.
 HOVER_INLINE uint8_t offer_for_copy(const HostOptions& host, uint8_t first, uint8_t copy) {
   const uint8_t kept = first & (copy | ~Offer::ecn_bit);
   return copy < allowed_by(host, kept) ? copy : kept;
@@ -93,7 +93,7 @@ HOVER_INLINE Offer agreed_options(const GateTables& tables, uint8_t offer, bool 
 // gets the next generation of the cookie, whose seal is two less: the seal between is of the period before.
 inline constexpr uint32_t seals_per_generation = 2;
 
-// The first generation that is not spent, or else the last. ECN is left out, since phones repeat a SYN without it and
+// The first generation that is not spent, or else the last. ECN is left out, since clients repeat a SYN without it and
 // a NAT follows only one answer.
 HOVER_INLINE uint32_t cookie_for(const GateView& gate, FlowHash hash, const Syn& syn, uint64_t now_ms) {
   const uint8_t offer = syn.offer & ~Offer::ecn_bit;
@@ -121,11 +121,11 @@ HOVER_INLINE Handshake find_cookie(const GateView& gate, FlowHash hash, uint32_t
 }
 
 // One of the flow's from another first number, and younger than `age_ms`.
-HOVER_INLINE Handshake find_rival(const GateView& gate, FlowHash hash, uint32_t phone_isn, uint32_t age_ms,
+HOVER_INLINE Handshake find_rival(const GateView& gate, FlowHash hash, uint32_t client_isn, uint32_t age_ms,
                                   uint64_t now_ms) {
   return gate.syns(hash).find_if(Handshake::named(hash, 0), now_ms,
                                  [&](const Handshake& held) __attribute__((always_inline)) {
-                                   return held.phone_isn != phone_isn && held.age_ms(now_ms) < age_ms;
+                                   return held.client_isn != client_isn && held.age_ms(now_ms) < age_ms;
                                  });
 }
 
@@ -150,22 +150,22 @@ inline void erase_in_overflow(const GateView& gate, uint64_t name) {
 [[nodiscard]] HOVER_INLINE bool add_handshake(const GateView& gate, FlowHash hash, const Handshake& handshake,
                                               uint64_t now_ms) {
   return gate.syns(hash).add(handshake, now_ms, [&](const Handshake& pending) __attribute__((always_inline)) {
-    const uint64_t name = OverflowRow::name_of({pending.word}, pending.phone_isn);
+    const uint64_t name = OverflowRow::name_of({pending.word}, pending.client_isn);
     keep_in_overflow(gate, name, pending.cookie, now_ms);
     // Another core may have just ended it, and found nothing there to erase.
     if (gate.is_spent({pending.word}, pending.cookie, now_ms)) erase_in_overflow(gate, name);
   });
 }
 
-HOVER_INLINE void forget_handshake(const GateView& gate, FlowHash hash, uint32_t phone_isn, uint64_t now_ms) {
-  gate.syns(hash).forget(Handshake::named(hash, phone_isn));
-  if (gate.syns(hash).may_have_lost(hash, now_ms)) erase_in_overflow(gate, OverflowRow::name_of(hash, phone_isn));
+HOVER_INLINE void forget_handshake(const GateView& gate, FlowHash hash, uint32_t client_isn, uint64_t now_ms) {
+  gate.syns(hash).forget(Handshake::named(hash, client_isn));
+  if (gate.syns(hash).may_have_lost(hash, now_ms)) erase_in_overflow(gate, OverflowRow::name_of(hash, client_isn));
 }
 
 // For a handshake that the cache lacks.
-HOVER_INLINE Recall recall(const GateView& gate, FlowHash hash, uint32_t phone_isn, uint32_t cookie, uint64_t now_ms) {
+HOVER_INLINE Recall recall(const GateView& gate, FlowHash hash, uint32_t client_isn, uint32_t cookie, uint64_t now_ms) {
   if (!gate.is_unsure(hash, now_ms)) return Recall::none;
-  const Recall found = recall_in_overflow(gate, OverflowRow::name_of(hash, phone_isn), cookie, now_ms);
+  const Recall found = recall_in_overflow(gate, OverflowRow::name_of(hash, client_isn), cookie, now_ms);
   return found == Recall::none && now_ms < gate.tables->unsure_until_ms.get() ? Recall::forgotten : found;
 }
 
@@ -183,14 +183,14 @@ HOVER_INLINE BareSegment syn_ack_for(const GateTables& tables, FlowHash hash, bo
           .window = first_window,
           .flags = static_cast<uint8_t>(tcp::syn | tcp::ack | (options.ecn ? tcp::ece : 0)),
           .traffic_class = syn.traffic_class,
-          .to_phone = true};
+          .to_client = true};
 }
 
-// The same as a keepalive, which connects nobody and moves no NAT. A phone that is connected by it sends its ACK again,
-// and one that is dialling from another number calls it off with a RST (RFC 9293, 3.10.7.3).
+// The same as a keepalive, which connects nobody and moves no NAT. A client that is connected by it sends its ACK
+// again, and one that is dialling from another number calls it off with a RST (RFC 9293, 3.10.7.3).
 HOVER_INLINE BareSegment question_about(const GateTables& tables, FlowHash hash, const Handshake& handshake) {
   BareSegment segment =
-      syn_ack_for(tables, hash, true, {.isn = handshake.phone_isn, .offer = handshake.offer()}, handshake.cookie);
+      syn_ack_for(tables, hash, true, {.isn = handshake.client_isn, .offer = handshake.offer()}, handshake.cookie);
   if (segment.options.scale != Offer::no_scale) segment.window >>= own_window_scale;
   segment.flags = tcp::ack;
   segment.options = {.timestamps = segment.options.timestamps};
@@ -203,49 +203,49 @@ struct Finish {
   bool is_void = false;  // Its cookie names this backend, but is spent, too old, or of another boot.
   uint8_t offer = 0;
   Recall recall = Recall::none;  // Of one that is not cached.
-  uint32_t phone_isn = 0;
+  uint32_t client_isn = 0;
   Handshake cached;
 
   // Otherwise it may rest on the cookie alone, which one ACK in millions passes by chance.
   [[nodiscard]] HOVER_INLINE bool is_certain() const { return static_cast<bool>(cached); }
 
   [[nodiscard]] HOVER_INLINE Handshake handshake(FlowHash hash, uint32_t cookie) const {
-    return is_certain() ? cached : Handshake::named(hash, phone_isn, cookie).offering(offer);
+    return is_certain() ? cached : Handshake::named(hash, client_isn, cookie).offering(offer);
   }
 };
 
 namespace detail {
 
-// The cache knows a handshake by its cookie, whichever segment of the phone's first flight answers that.
+// The cache knows a handshake by its cookie, whichever segment of the client's first flight answers that.
 HOVER_INLINE Finish finish_by_cache(const GateView& gate, FlowHash hash, const Numbers& numbers, uint64_t now_ms) {
   const Handshake cached = find_cookie(gate, hash, numbers.ack - 1, now_ms);
-  if (!cached || numbers.seq - cached.phone_isn > first_window + 1U) return {};
-  return {.valid = true, .offer = cached.offer(), .phone_isn = cached.phone_isn, .cached = cached};
+  if (!cached || numbers.seq - cached.client_isn > first_window + 1U) return {};
+  return {.valid = true, .offer = cached.offer(), .client_isn = cached.client_isn, .cached = cached};
 }
 
 // A cookie is good in the period that it was made in, and in the next, and for as long as the overflow keeps it. A
 // later generation is good once the one before it and the first are spent. A later segment implies another first one.
-HOVER_INLINE Finish finish_by_seal(const GateView& gate, FlowHash hash, uint32_t number, uint32_t phone_isn,
+HOVER_INLINE Finish finish_by_seal(const GateView& gate, FlowHash hash, uint32_t number, uint32_t client_isn,
                                    uint64_t now_ms) {
-  const Cookie cookie = Cookie::read(number, hash, phone_isn);
+  const Cookie cookie = Cookie::read(number, hash, client_isn);
   if (cookie.backend != gate.tables->id || !cookie.is_possible()) return {};
-  const Recall known = recall(gate, hash, phone_isn, number, now_ms);
+  const Recall known = recall(gate, hash, client_isn, number, now_ms);
   const uint32_t periods =
-      (seal_for(*gate.tables, hash, phone_isn, cookie.offer, now_ms) - cookie.seal) % Cookie::seals;
+      (seal_for(*gate.tables, hash, client_isn, cookie.offer, now_ms) - cookie.seal) % Cookie::seals;
   const auto is_spent = [&](uint32_t generations_before) __attribute__((always_inline)) {
     const Cookie earlier{cookie.backend, cookie.seal + generations_before * seals_per_generation, cookie.offer};
-    return gate.is_spent(hash, earlier.write(hash, phone_isn), now_ms);
+    return gate.is_spent(hash, earlier.write(hash, client_isn), now_ms);
   };
   if (known != Recall::kept && periods > 1 && !(is_spent(1) && is_spent(periods / seals_per_generation)) &&
       !gate.is_reprieved(hash, number, now_ms)) {
     return {.is_void = true};
   }
-  return {.valid = true, .offer = cookie.offer, .recall = known, .phone_isn = phone_isn};
+  return {.valid = true, .offer = cookie.offer, .recall = known, .client_isn = client_isn};
 }
 
 }  // namespace detail
 
-// Without the cache a cookie is read by the phone's first number, which its first segment gives, and so does a
+// Without the cache a cookie is read by the client's first number, which its first segment gives, and so does a
 // keepalive before that. It is taken only if the overflow has it too, or may have lost it.
 HOVER_INLINE Finish find_finish(const GateView& gate, FlowHash hash, const Numbers& numbers, bool keepalive,
                                 uint64_t now_ms) {
@@ -277,23 +277,23 @@ namespace detail {
 
 // Whether the cookie is good by some first number that is within a first flight of the segment's.
 HOVER_INLINE bool may_follow_cookie(const GateView& gate, FlowHash hash, const Numbers& numbers, uint64_t now_ms) {
-  const uint32_t residue = Cookie::phone_isn_naming(gate.tables->id, numbers.ack - 1, hash);
+  const uint32_t residue = Cookie::client_isn_naming(gate.tables->id, numbers.ack - 1, hash);
   uint32_t latest = numbers.seq;
 #pragma GCC unroll 1
   for (uint32_t tries = 0; tries < first_window / Cookie::prime + 3; ++tries) {
     const uint32_t back = (latest % Cookie::prime + Cookie::prime - residue) % Cookie::prime;
-    const uint32_t phone_isn = back <= latest ? latest - back : 0;  // The residues start again where numbers wrap.
-    if (numbers.seq - phone_isn > first_window + 1U) break;
-    if (finish_by_seal(gate, hash, numbers.ack - 1, phone_isn, now_ms).recall != Recall::none) return true;
-    latest = phone_isn - 1;
+    const uint32_t client_isn = back <= latest ? latest - back : 0;  // The residues start again where numbers wrap.
+    if (numbers.seq - client_isn > first_window + 1U) break;
+    if (finish_by_seal(gate, hash, numbers.ack - 1, client_isn, now_ms).recall != Recall::none) return true;
+    latest = client_isn - 1;
   }
   return false;
 }
 
 }  // namespace detail
 
-// Whether a RST in answer to this segment could reach a phone whose handshake is under way here. Every reset that no
-// socket or grave vouches for asks this first.
+// Whether a RST in answer to this segment could reach a client whose handshake is under way here. Every reset that no
+// socket or closed record vouches for asks this first.
 HOVER_INLINE bool may_be_under_way(const GateView& gate, FlowHash hash, const Numbers& numbers, uint32_t echo,
                                    uint64_t now_ms) {
   const GateTables& tables = *gate.tables;

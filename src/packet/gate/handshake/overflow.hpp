@@ -20,8 +20,8 @@ class alignas(64) OverflowRow {
   static constexpr uint32_t ways = 31;
 
   // The high half picks the row. It takes no more of the flow than the cache holds.
-  HOVER_INLINE static uint64_t name_of(FlowHash hash, uint32_t phone_isn) {
-    return remix(uint64_t{hash.high() | 1} << 32 | phone_isn);
+  HOVER_INLINE static uint64_t name_of(FlowHash hash, uint32_t client_isn) {
+    return remix(uint64_t{hash.high() | 1} << 32 | client_isn);
   }
 
   [[nodiscard]] HOVER_INLINE Recall recall(uint64_t name, uint32_t cookie, uint64_t now_ms) const {

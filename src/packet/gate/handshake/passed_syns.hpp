@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
 // The SYNs that a gate has bounced in the last seconds. Another backend has probably answered each, and only the
 // balancer that took the bounce knows which. If a copy came by another balancer and got a second answer, a NAT would
-// follow that one and the phone the first (journal/syn-copies.md).
+// follow that one and the client the first (journal/syn-copies.md).
 #pragma once
 
 #include "packet/dated_row.hpp"
@@ -35,7 +35,7 @@ class PassedSyns {
     const Mark first = find(in, now_ms);
     const bool are_offers = first.evidence == Evidence::tracked && sender.evidence == Evidence::tracked;
     if (first.is_of_other(sender.balancer) && !are_offers) return judgement.drop(Drop::out_of_order);
-    // A copy does not prolong the mark, so no phone is kept out for longer than that lasts.
+    // A copy does not prolong the mark, so no client is kept out for longer than that lasts.
     if (first.balancer != 0 && (are_offers || first.evidence != Evidence::tracked)) return;
     const uint64_t name = name_of(in);
     empty_from_ms_.set(now_ms + life_ms);
@@ -47,7 +47,7 @@ class PassedSyns {
 
  private:
   static constexpr uint32_t size = 1U << 13;
-  static constexpr uint64_t life_ms = 3'840;  // Just short of a phone's try at 4 s.
+  static constexpr uint64_t life_ms = 3'840;  // Just short of a client's try at 4 s.
   static constexpr uint64_t tick_ms = 64;
   static constexpr uint64_t ticks = 1U << 22;
 

@@ -15,7 +15,7 @@ class alignas(64) SpentRow {
   static constexpr uint32_t ways = 31;
 
   // The high half picks the row. It depends on the cookie, so a 5-tuple that is used again and again fills none.
-  // It takes no more of the flow than a grave holds.
+  // It takes no more of the flow than a closed record holds.
   HOVER_INLINE static uint64_t key(FlowHash hash, uint32_t cookie) {
     return remix(uint64_t{hash.high() | 1} << 32 | cookie);
   }

@@ -9,10 +9,10 @@
 
 namespace hover {
 
-// How long a phone may take over its handshake's last ACK. It outlasts the half hour for which phones stay silent.
+// How long a client may take over its handshake's last ACK. It outlasts the half hour for which clients stay silent.
 inline constexpr uint32_t cookie_lifetime_ms = 1U << 21;
 
-// One unfinished handshake. Its row, its flow's tag and the phone's first number name it.
+// One unfinished handshake. Its row, its flow's tag and the client's first number name it.
 struct Handshake {
   enum class State : uint8_t {
     none,
@@ -22,17 +22,17 @@ struct Handshake {
   };
 
   uint64_t word = 0;  // | the flow's tag: 31 | offer: 8 | state: 2 | time in ms: 23 |
-  uint32_t phone_isn = 0;
+  uint32_t client_isn = 0;
   uint32_t cookie = 0;
 
-  HOVER_INLINE static Handshake named(FlowHash hash, uint32_t phone_isn, uint32_t cookie = 0) {
-    return {hash.bits >> 33 << 33, phone_isn, cookie};
+  HOVER_INLINE static Handshake named(FlowHash hash, uint32_t client_isn, uint32_t cookie = 0) {
+    return {hash.bits >> 33 << 33, client_isn, cookie};
   }
   [[nodiscard]] HOVER_INLINE Handshake in(State state, uint64_t now_ms) const {
-    return {word >> 25 << 25 | uint64_t{static_cast<uint8_t>(state)} << 23 | now_ms % times, phone_isn, cookie};
+    return {word >> 25 << 25 | uint64_t{static_cast<uint8_t>(state)} << 23 | now_ms % times, client_isn, cookie};
   }
   [[nodiscard]] HOVER_INLINE Handshake offering(uint8_t bits) const {
-    return {word ^ uint64_t{static_cast<uint8_t>(offer() ^ bits)} << 25, phone_isn, cookie};
+    return {word ^ uint64_t{static_cast<uint8_t>(offer() ^ bits)} << 25, client_isn, cookie};
   }
 
   [[nodiscard]] HOVER_INLINE State state() const { return static_cast<State>(word >> 23 & 3); }
@@ -71,7 +71,7 @@ class alignas(64) SynRow {
   }
   [[nodiscard]] HOVER_INLINE Handshake find(const Handshake& named, uint64_t now_ms) const {
     return find_if(named, now_ms, [&](const Handshake& held) __attribute__((always_inline)) {
-      return held.phone_isn == named.phone_isn;
+      return held.client_isn == named.client_isn;
     });
   }
   [[nodiscard]] HOVER_INLINE bool has_flow(FlowHash hash, uint64_t now_ms) const {
@@ -140,7 +140,7 @@ class alignas(64) SynRow {
   HOVER_INLINE void forget(const Handshake& named) {
 #pragma GCC unroll 11
     for (Cell& cell : cells_) {
-      if (const Handshake held = cell.read_for(named); held && held.phone_isn == named.phone_isn)
+      if (const Handshake held = cell.read_for(named); held && held.client_isn == named.client_isn)
         (void)cell.word.replace(held.word, 0);
     }
   }
@@ -166,7 +166,7 @@ class alignas(64) SynRow {
   static constexpr uint64_t instants = uint64_t{1} << 40;
 
   HOVER_INLINE static uint64_t numbers_of(const Handshake& handshake) {
-    return uint64_t{handshake.cookie} << 32 | handshake.phone_isn;
+    return uint64_t{handshake.cookie} << 32 | handshake.client_isn;
   }
 
   // Whoever changes `word` owns the cell. It has no state while `numbers` is being written.

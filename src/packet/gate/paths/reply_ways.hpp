@@ -5,8 +5,8 @@
 
 #include "packet/gate/tcp/socket_view.hpp"
 #include "packet/hash.hpp"
-#include "packet/tcp/reply_probe.hpp"
 #include "packet/shared.hpp"
+#include "packet/tcp/reply_probe.hpp"
 
 namespace hover {
 
@@ -67,7 +67,9 @@ struct ReplyWays {
   Relays relays[2];                        // For IPv4, and for IPv6.
   Shared<uint32_t> returned[probe_cells];  // The sequence numbers of the probes that have come back.
 
-  [[nodiscard]] HOVER_INLINE Relays& relays_to(const Address& phone) { return phone.is_ipv4() ? relays[0] : relays[1]; }
+  [[nodiscard]] HOVER_INLINE Relays& relays_to(const Address& client) {
+    return client.is_ipv4() ? relays[0] : relays[1];
+  }
   [[nodiscard]] HOVER_INLINE bool has_relays() const { return (relays[0].count.get() | relays[1].count.get()) != 0; }
 
   HOVER_INLINE void hear(Ipv4 balancer, uint64_t now_ms) {

@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// The segments that a gate makes itself. None has a payload that a phone would read.
+// The segments that a gate makes itself. None has a payload that a client would read.
 #pragma once
 
 #include "packet/tcp/offer.hpp"
@@ -15,7 +15,7 @@ struct BareSegment {
   uint16_t window = 0;
   uint8_t flags = 0;
   uint8_t traffic_class = 0;
-  bool to_phone = false;  // Or else as if from it.
+  bool to_client = false;  // Or else as if from it.
   bool has_filler = false;
 
   static constexpr uint32_t filler_size = 4;  // Of zeros.
@@ -27,16 +27,16 @@ class BarePacket {
   static constexpr uint32_t max_size = 40 + 20 + 20;
 
   HOVER_INLINE BarePacket(const Address& service, const Flow& flow, const BareSegment& segment) {
-    const Address& from = segment.to_phone ? service : flow.phone;
-    const Address& to = segment.to_phone ? flow.phone : service;
-    const bool ipv4 = flow.phone.is_ipv4();
+    const Address& from = segment.to_client ? service : flow.client;
+    const Address& to = segment.to_client ? flow.client : service;
+    const bool ipv4 = flow.client.is_ipv4();
     count_ = ipv4 ? 3 : 2;
     add_address(from, ipv4);
     add_address(to, ipv4);
     const uint64_t addresses = sum_;
 
     const uint32_t tcp_at = count_;
-    add(segment.to_phone ? flow.service_port << 16 | flow.phone_port : flow.phone_port << 16 | flow.service_port);
+    add(segment.to_client ? flow.service_port << 16 | flow.client_port : flow.client_port << 16 | flow.service_port);
     add(segment.seq);
     add(segment.ack);
     count_ += 2;

@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// A stamped socket's clock never reaches its phone, so the gate translates both ways from the socket's own fields.
+// A stamped socket's clock never reaches its client, so the gate translates both ways from the socket's own fields.
 #pragma once
 
 #include "packet/gate/tcp/socket_view.hpp"
@@ -14,7 +14,7 @@ struct StampMark {
   static constexpr uint32_t offset = 0x1768'0600;
   static constexpr uint32_t longest_opening_ms = 126;
 
-  // The clock for a socket that opens now. It is ahead of the flow's first stamps, so the phone would take it from a
+  // The clock for a socket that opens now. It is ahead of the flow's first stamps, so the client would take it from a
   // socket that has missed the mark, or from a gate that does not know the mark.
   HOVER_INLINE static uint32_t clock_for(BackendId backend, FlowHash hash, uint32_t now_ms) {
     const uint32_t least = Stamp{backend, 63}.write(hash) + 1;
@@ -31,9 +31,9 @@ HOVER_INLINE uint32_t stamp_count(const SocketView& socket) {
   return (socket.all_timeouts + (socket.bytes_acked >> 30) + socket.count_shift) % Stamp::counts;
 }
 
-// A stamp stands still, so a phone that holds a later timestamp would refuse every segment for good (PAWS). It may have
-// missed 128 timeouts, or have been sent the socket's clock round the gate. Its echo says what it holds, and the count
-// is moved past that. Returns the socket's `count_shift` from now on.
+// A stamp stands still, so a client that holds a later timestamp would refuse every segment for good (PAWS). It may
+// have missed 128 timeouts, or have been sent the socket's clock round the gate. Its echo says what it holds, and the
+// count is moved past that. Returns the socket's `count_shift` from now on.
 //
 // An echo that a middlebox rewrote says nothing, so this one must be a stamp or a recent reading of the clock, in a
 // segment that shows that the two ends are not getting on.

@@ -1,5 +1,5 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
-// What a gate's programs find out for its process about whether a phone would be served.
+// What a gate's programs find out for its process about whether a client would be served.
 #pragma once
 
 #include "packet/gate/service_table.hpp"
@@ -31,7 +31,7 @@ inline constexpr uint32_t probe_has_timestamps = 1 << 15;
 // come from 203.0.113.128/25 and 2001:db8:ff80::/41. All are reserved for examples.
 inline constexpr uint8_t first_spare_caller = 128;
 
-// Probes take these ports in turn. Each then needs a new entry in a firewall's table of connections, as a phone does.
+// Probes take these ports in turn. Each then needs a new entry in a firewall's table of connections, as a client does.
 inline constexpr uint16_t first_probe_port = 6080;
 inline constexpr uint16_t probe_ports = 64;
 
@@ -43,17 +43,17 @@ HOVER_INLINE Flow probe_flow(bool ipv4, uint16_t service_port, uint8_t caller = 
 }
 
 HOVER_INLINE bool is_probe(const Flow& flow) {
-  const bool ipv4 = flow.phone.is_ipv4();
-  const uint8_t caller = ipv4 ? flow.phone.tail >> 56 : flow.phone.head >> 40;
-  const uint8_t turn = flow.phone_port - first_probe_port;
-  const Flow at_any_address{flow.phone, flow.phone_port, flow.service_port};
+  const bool ipv4 = flow.client.is_ipv4();
+  const uint8_t caller = ipv4 ? flow.client.tail >> 56 : flow.client.head >> 40;
+  const uint8_t turn = flow.client_port - first_probe_port;
+  const Flow at_any_address{flow.client, flow.client_port, flow.service_port};
   return at_any_address == probe_flow(ipv4, flow.service_port, 0, turn) ||
          at_any_address == probe_flow(ipv4, flow.service_port, caller | first_spare_caller, turn);
 }
 
-// Where to ask the host's routes for a way to. A reply probe must leave the host as a phone's reply would.
+// Where to ask the host's routes for a way to. A reply probe must leave the host as a client's reply would.
 HOVER_INLINE Address routed_as(const Packet& reply) {
-  return is_reply_probe(reply) ? probe_flow(reply.source.is_ipv4(), 0).phone : reply.destination;
+  return is_reply_probe(reply) ? probe_flow(reply.source.is_ipv4(), 0).client : reply.destination;
 }
 
 // The segment size, the window and the SACK option in each door's answer to its probe, which has passed the listener,
@@ -77,7 +77,7 @@ class SegmentLimits {
     if (limit != 0 && limit < offer.mss) offer.mss = limit;
     limit_sack(index, offer);
   }
-  // For the options of a new socket, whose segment size is the phone's own.
+  // For the options of a new socket, whose segment size is the client's own.
   HOVER_INLINE void apply_sack(const Flow& flow, Offer& offer) const { limit_sack(index_for(flow), offer); }
   HOVER_INLINE void narrow(const Flow& flow, uint16_t& window) const {
     const uint16_t limit = windows_[index_for(flow)].get();
@@ -102,7 +102,7 @@ class SegmentLimits {
   }
 
   Shared<uint64_t> doors_[places];
-  Shared<bool> declines_sack_[2][places];  // To phones without timestamps, and to those with.
+  Shared<bool> declines_sack_[2][places];  // To clients without timestamps, and to those with.
   Shared<uint16_t> sizes_[places];
   Shared<uint16_t> windows_[places];
 };

@@ -16,8 +16,8 @@ enum class Action : uint8_t {
   bounce,   // Send it back to the balancer: it is not this backend's.
   deliver,  // Hand it to the socket that was viewed, and to no other.
   open,     // Hand it to the listener, with a socket made on `terms`.
-  answer,   // Send `segment`, a SYN-ACK or a question, to the phone.
-  reset,    // Send `segment`, a RST, to the phone.
+  answer,   // Send `segment`, a SYN-ACK or a question, to the client.
+  reset,    // Send `segment`, a RST, to the client.
 };
 
 // What has been done already to clear the way for a new socket. Each step uses up the packet, so a copy comes again.
@@ -51,8 +51,8 @@ struct Judgement {
   bool replaced = false;    // `segment` goes in the packet's place.
   Step again = Step::none;  // If set, queue a copy of the packet as it came, to be judged at this step.
   Notice::Kind notice = Notice::Kind::none;
-  uint32_t phone_isn = 0;  // For the notice.
-  uint32_t echo = 0;       // To write into a packet that is delivered, or opens a socket.
+  uint32_t client_isn = 0;  // For the notice.
+  uint32_t echo = 0;        // To write into a packet that is delivered, or opens a socket.
   BareSegment segment;
   Terms terms;
 
@@ -66,8 +66,8 @@ struct Judgement {
 HOVER_INLINE bool needs_checksum(const Packet& packet) { return packet.has(tcp::syn | tcp::rst); }
 HOVER_INLINE bool needs_checksum(const Judgement& judgement) { return judgement.action == Action::reset; }
 
-HOVER_INLINE BareSegment reset_for(uint32_t phone_ack) {
-  return {.seq = phone_ack, .flags = tcp::rst, .to_phone = true};
+HOVER_INLINE BareSegment reset_for(uint32_t client_ack) {
+  return {.seq = client_ack, .flags = tcp::rst, .to_client = true};
 }
 
 namespace detail {
@@ -99,17 +99,17 @@ HOVER_INLINE void deliver(const GateView& gate, const SocketView& socket, const 
 
 HOVER_INLINE bool serves_door(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_ms) {
   const bool listens = socket.listener == Listener::ready || socket.listener == Listener::full;
-  return listens && takes_phones(gate, in.packet.inbound_flow(), now_ms);
+  return listens && takes_clients(gate, in.packet.inbound_flow(), now_ms);
 }
 
-// A NAT follows the latest SYN-ACK, and a phone the first. So a SYN's copies get the same number, and while an answer
+// A NAT follows the latest SYN-ACK, and a client the first. So a SYN's copies get the same number, and while an answer
 // may be on its way, the 5-tuple gets no other from this backend or the next.
 HOVER_INLINE void answer_syn(const GateView& gate, const SocketView& socket, const Inbound& in, uint64_t now_ms,
                              Judgement& judgement) {
   constexpr uint32_t longest_answer_ms = 4000;
   GateTables& tables = *gate.tables;
-  if (!may_be_phone(in.packet.source)) return judgement.drop(Drop::bad_ip_header);
-  // A socket that holds the 5-tuple challenges the SYN. A new phone then resets it, and tries again.
+  if (!may_be_client(in.packet.source)) return judgement.drop(Drop::bad_ip_header);
+  // A socket that holds the 5-tuple challenges the SYN. A new client then resets it, and tries again.
   if (socket.state == SocketState::open || socket.state == SocketState::handshake) {
     judgement.action = Action::deliver;
     return;
@@ -157,14 +157,14 @@ namespace detail {
 // server had closed it. The turn outlasts the time that the gate's process takes to see a socket that says nothing.
 HOVER_INLINE bool take_turn(const GateView& gate, FlowHash hash, const Finish& finish, uint32_t cookie,
                             uint64_t now_ms) {
-  constexpr uint32_t turn_ms = 180;  // No phone retransmits sooner.
+  constexpr uint32_t turn_ms = 180;  // No client retransmits sooner.
   const Handshake opening = finish.handshake(hash, cookie).in(Handshake::State::opening, now_ms);
   if (finish.cached.state() == opening.state() && finish.cached.age_ms(now_ms) < turn_ms) return false;
   return remember(gate, hash, finish.cached, opening, now_ms) &&
          (finish.is_certain() || !gate.is_spent(hash, cookie, now_ms));
 }
 
-// A phone's ACK and its first bytes can come on two cores. The loser goes round again until the socket is there.
+// A client's ACK and its first bytes can come on two cores. The loser goes round again until the socket is there.
 // The kernel may have dropped the winner, so the wait is bounded for each segment, each handshake and the whole gate.
 HOVER_INLINE void wait_for_socket(const GateView& gate, const Finish& finish, Step step, uint64_t now_ms,
                                   Judgement& judgement) {
@@ -183,12 +183,12 @@ HOVER_INLINE void reset_socket(const SocketView& socket, Step then, Judgement& j
 }
 
 // A RST ends a half-open socket, or a TIME_WAIT unless the host follows RFC 1337. Then a later SYN does, and a RST ends
-// the half-open socket that this leaves. The phone ignores that socket's SYN-ACK. A stateful firewall drops a RST for a
-// handshake that it has lost track of, and finds that again by a repeat of its SYN.
+// the half-open socket that this leaves. The client ignores that socket's SYN-ACK. A stateful firewall drops a RST for
+// a handshake that it has lost track of, and finds that again by a repeat of its SYN.
 HOVER_INLINE void end_remnant(const SocketView& remnant, Step step, Judgement& judgement) {
   if (step == Step::reset_again) return judgement.drop(Drop::out_of_order);
   if (step == Step::reset_remnant) {
-    const uint32_t seq = remnant.state == SocketState::time_wait ? remnant.receive_next + 1 : remnant.phone_isn();
+    const uint32_t seq = remnant.state == SocketState::time_wait ? remnant.receive_next + 1 : remnant.client_isn();
     return judgement.replace(Action::deliver, {.seq = seq, .options = {.mss = 1220}, .flags = tcp::syn},
                              Step::sent_syn);
   }
@@ -208,7 +208,7 @@ HOVER_INLINE uint32_t hailing_stamp(const GateTables& tables, FlowHash hash) {
   return handshake_stamp(tables, hash) + 1;
 }
 
-// A bare ACK with a later timestamp than the rival's SYN-ACK had. It draws no answer, but a phone that hears it echoes
+// A bare ACK with a later timestamp than the rival's SYN-ACK had. It draws no answer, but a client that hears it echoes
 // it from then on (RFC 7323, 4.3), which no packet can that has been on its way since before the contest.
 HOVER_INLINE void hail_rival(const GateView& gate, const Inbound& in, const Finish& finish, Judgement& judgement) {
   judgement.replace(Action::answer,
@@ -217,14 +217,14 @@ HOVER_INLINE void hail_rival(const GateView& gate, const Inbound& in, const Fini
   judgement.segment.timestamp = hailing_stamp(*gate.tables, in.hash);
 }
 
-// Whether the rival agreed to SACKs, and the socket's phone would not take the filler for its own server's bytes.
+// Whether the rival agreed to SACKs, and the socket's client would not take the filler for its own server's bytes.
 HOVER_INLINE bool can_recall(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish) {
   constexpr uint32_t widest_first_window = 1 << 20;
   return agreed_options(*gate.tables, finish.offer, true).sack &&
          in.packet.ack - socket.own_isn() > widest_first_window;
 }
 
-// A question with bytes from before the rival's SYN-ACK. A phone discards them, and names them in a duplicate SACK
+// A question with bytes from before the rival's SYN-ACK. A client discards them, and names them in a duplicate SACK
 // (RFC 2883), which no packet can that has been on its way since before the contest.
 HOVER_INLINE void recall_rival(const GateView& gate, const Inbound& in, const Finish& finish, uint64_t now_ms,
                                Judgement& judgement) {
@@ -240,7 +240,7 @@ HOVER_INLINE bool names_filler(const Inbound& in) {
 
 }  // namespace detail
 
-// For a segment that finishes one handshake while another's socket holds the 5-tuple. A connected phone answers a
+// For a segment that finishes one handshake while another's socket holds the 5-tuple. A connected client answers a
 // repeat of its SYN-ACK (RFC 9293, 3.10.7.4). Its silence proves nothing, so the rival must also show that it holds
 // the 5-tuple now: by echoing a hail or a filler, or by an answer that comes too long after the challenges to be late.
 HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish,
@@ -249,7 +249,7 @@ HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const 
   end_handshake(gate, socket, in.hash, now_ms);
   if (in.step == Step::challenged) return detail::hail_rival(gate, in, finish, judgement);
   const bool may_be_late = echoes_syn_ack(*gate.tables, in.hash, packet);
-  const bool is_answer = packet.end_seq() == packet.seq && packet.seq != finish.phone_isn;  // Nor a keepalive.
+  const bool is_answer = packet.end_seq() == packet.seq && packet.seq != finish.client_isn;  // Nor a keepalive.
   const bool can_recall = detail::can_recall(gate, socket, in, finish);
   const Contest state = contest(gate, socket, in.hash, packet.ack, is_answer, can_recall, now_ms);
   if (state == Contest::wait || in.step == Step::reset_rival) return judgement.drop(Drop::out_of_order);
@@ -264,7 +264,8 @@ HOVER_INLINE void dispute(const GateView& gate, const SocketView& socket, const 
       return may_be_late ? detail::hail_rival(gate, in, finish, judgement) : judgement.drop(Drop::out_of_order);
   }
   if (state != Contest::challenge) return detail::ask_rival(gate, in, finish, now_ms, judgement);
-  const Syn syn{.isn = socket.phone_isn(), .offer = Cookie::read(socket.own_isn(), in.hash, socket.phone_isn()).offer};
+  const Syn syn{.isn = socket.client_isn(),
+                .offer = Cookie::read(socket.own_isn(), in.hash, socket.client_isn()).offer};
   judgement.replace(Action::answer,
                     syn_ack_for(*gate.tables, in.hash, in.packet.source.is_ipv4(), syn, socket.own_isn()),
                     may_be_late ? Step::challenged : Step::none);
@@ -276,8 +277,8 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
   const GateTables& tables = *gate.tables;
   const Packet& packet = in.packet;
   const uint64_t now_ms = now_us / 1000;
-  // The phone is connected already, so it waits for room. Its handshake is kept, and its SYN-ACK repeated.
-  if (socket.listener != Listener::ready || tables.turnstile.is_full()) return judgement.drop(Drop::not_opened);
+  // The client is connected already, so it waits for room. Its handshake is kept, and its SYN-ACK repeated.
+  if (socket.listener != Listener::ready || tables.connection_limit.is_full()) return judgement.drop(Drop::not_opened);
   // Its socket was moved before the gate had seen it, and so before the handshake was struck from the cache.
   if (socket.is_away && (!finish.is_certain() || finish.cached.state() == Handshake::State::opening))
     return judgement.drop(Drop::no_owner);
@@ -287,11 +288,11 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
     return detail::wait_for_socket(gate, finish, in.step, now_ms, judgement);
   }
   if (socket.state != SocketState::none) return detail::end_remnant(socket, in.step, judgement);
-  if (!gate.tables->turnstile.admit()) return judgement.drop(Drop::not_opened);
+  if (!gate.tables->connection_limit.admit()) return judgement.drop(Drop::not_opened);
 
   judgement.action = Action::open;
   judgement.notice = Notice::Kind::opened;
-  judgement.phone_isn = finish.phone_isn;
+  judgement.client_isn = finish.client_isn;
 
   Terms& terms = judgement.terms;
   terms.options = agreed_options(tables, finish.offer, packet.source.is_ipv4());
@@ -302,9 +303,9 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
     judgement.echo = terms.clock - took_ms;
   }
   // The socket is made from an ACK, and then answers the keepalive, or keeps the later segment.
-  if (packet.seq != finish.phone_isn + 1) {
+  if (packet.seq != finish.client_isn + 1) {
     judgement.replace(Action::open,
-                      {.seq = finish.phone_isn + 1, .ack = packet.ack, .window = packet.window, .flags = tcp::ack},
+                      {.seq = finish.client_isn + 1, .ack = packet.ack, .window = packet.window, .flags = tcp::ack},
                       in.step == Step::opened ? Step::none : Step::opened);
   }
 }
@@ -320,18 +321,20 @@ HOVER_INLINE Finish finish_in(const GateView& gate, const Inbound& in, uint64_t 
   return finish;
 }
 
-// A void cookie and a stamp that both name this backend prove more than a grave does: a stranger has both once in 2^38.
+// A void cookie and a stamp that both name this backend prove more than a closed record does: a stranger has both once
+// in 2^38.
 HOVER_INLINE void refuse(const GateView& gate, const SocketView& socket, const Inbound& in, const Finish& finish,
                          uint64_t now_ms, Judgement& judgement) {
   const Packet& packet = in.packet;
   judgement.action = Action::bounce;
   // It may call off a handshake here, and be for another backend that answered the same SYN as well.
   if (packet.has(tcp::rst)) forget_handshake(gate, in.hash, packet.seq - 1, now_ms);
-  // The entry may be of the 5-tuple's last connection, and so may a grave. A lookup shows whether a socket owns it.
+  // The entry may be of the 5-tuple's last connection, and so may a closed record. A lookup shows whether a socket owns
+  // it.
   if (socket.state != SocketState::none || in.evidence == Evidence::tracked) return;
   const bool began_here = finish.is_void && is_own_stamp(*gate.tables, in.hash, packet.timestamp_echo) &&
                           !may_be_under_way(gate, in.hash, Numbers::of(packet), packet.timestamp_echo, now_ms);
-  if (!began_here && !gate.graves(in.hash).has_owner(in.hash, Numbers::of(packet))) return;
+  if (!began_here && !gate.closed_records(in.hash).has_owner(in.hash, Numbers::of(packet))) return;
   if (packet.has(tcp::rst)) return judgement.drop(Drop::no_owner);
   judgement.replace(Action::reset, reset_for(packet.ack));
 }
@@ -358,7 +361,7 @@ template <typename Parts>
 HOVER_INLINE void judge_with(const SocketView& socket, const Packet& packet, Parts& parts) {
   if (packet.opens()) return parts.answer_syn();
   const bool fits = !packet.has(tcp::syn) && socket.owns(Numbers::of(packet));
-  // Another phone's SYN may have been answered before the socket opened, or while it was being moved.
+  // Another client's SYN may have been answered before the socket opened, or while it was being moved.
   const bool may_open = socket.state != SocketState::open || (!fits && (socket.bytes_acked == 0 || socket.is_restored));
   if (may_open && parts.finishes()) return socket.state == SocketState::open ? parts.dispute() : parts.open_socket();
   if (fits) return parts.deliver();

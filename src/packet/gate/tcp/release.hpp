@@ -2,8 +2,8 @@
 // What a gate does with a segment from its own kernel: it stamps it, and notes a connection's end.
 #pragma once
 
-#include "packet/gate/tcp/echo.hpp"
 #include "packet/gate/handshake/handshake.hpp"
+#include "packet/gate/tcp/echo.hpp"
 
 namespace hover {
 
@@ -12,21 +12,21 @@ namespace hover {
 HOVER_INLINE void end_handshake(const GateView& gate, const SocketView& socket, FlowHash hash, uint64_t now_ms) {
   if (socket.state != SocketState::open || socket.bytes_acked != 0) return;
   gate.spend(hash, socket.own_isn(), now_ms);
-  forget_handshake(gate, hash, socket.phone_isn(), now_ms);
+  forget_handshake(gate, hash, socket.client_isn(), now_ms);
 }
 
-// A socket may go with no further packet, so its grave is made, and kept up, from the first sign of that.
+// A socket may go with no further packet, so its closed record is made, and kept up, from the first sign of that.
 HOVER_INLINE void bury(const GateView& gate, const SocketView& socket, FlowHash hash, uint64_t now_ms) {
   const Position position = socket.position();
-  gate.graves(hash).add({.flow_tag = Grave::tag_for(hash),
-                         .cookie = socket.own_isn(),
-                         .receive_next = position.receive_next,
-                         .reach = position.behind > position.window ? position.behind : position.window,
-                         .oldest_ack = position.oldest_ack,
-                         .send_next = position.send_next,
-                         .made_at_ms = static_cast<uint32_t>(now_ms),
-                         .stamp_count = static_cast<uint8_t>(stamp_count(socket)),
-                         .stamped = socket.stamped});
+  gate.closed_records(hash).add({.flow_tag = ClosedRecord::tag_for(hash),
+                                 .cookie = socket.own_isn(),
+                                 .receive_next = position.receive_next,
+                                 .reach = position.behind > position.window ? position.behind : position.window,
+                                 .oldest_ack = position.oldest_ack,
+                                 .send_next = position.send_next,
+                                 .made_at_ms = static_cast<uint32_t>(now_ms),
+                                 .stamp_count = static_cast<uint8_t>(stamp_count(socket)),
+                                 .stamped = socket.stamped});
 }
 
 // The kernel fragments a segment before the gate sees it, and the first fragment holds the timestamp. This says where
@@ -54,7 +54,7 @@ HOVER_INLINE Notice::Ending ending_of(const SocketView& socket, const Packet& pa
 // `socket` is the one that sent the segment, if that is open. The kernel answers for the others.
 [[nodiscard]] HOVER_INLINE Release release(const GateView& gate, const SocketView& socket, const Packet& packet,
                                            FlowHash hash, uint64_t now_ms) {
-  // The phone came round the gate, and its echo will too. The kernel checks that, so it must stay as it is.
+  // The client came round the gate, and its echo will too. The kernel checks that, so it must stay as it is.
   if (packet.has(tcp::syn)) {
     gate.tables->answered.add(hash);  // The notice may be lost, and another backend must not take it for an orphan.
     return {.notice = Notice::Kind::opened, .timestamp = packet.timestamp, .ending = Notice::Ending::unplaced};
@@ -65,10 +65,10 @@ HOVER_INLINE Notice::Ending ending_of(const SocketView& socket, const Packet& pa
   bool stamped = socket.stamped;
   uint32_t count = stamp_count(socket);
   if (socket.state != SocketState::open) {
-    const Grave* grave = gate.graves(hash).find(
-        hash, [&](const Grave& held) __attribute__((always_inline)) { return held.send_next == packet.seq; });
-    stamped = grave != nullptr && grave->stamped;
-    count = grave != nullptr ? grave->stamp_count : 0;
+    const ClosedRecord* closed_record = gate.closed_records(hash).find(
+        hash, [&](const ClosedRecord& held) __attribute__((always_inline)) { return held.send_next == packet.seq; });
+    stamped = closed_record != nullptr && closed_record->stamped;
+    count = closed_record != nullptr ? closed_record->stamp_count : 0;
   } else if (socket.may_end || packet.has(tcp::fin | tcp::rst)) {
     bury(gate, socket, hash, now_ms);
     release.ending = ending_of(socket, packet);

@@ -14,7 +14,7 @@ struct Position {
   static constexpr uint32_t slack = 65'536;
 
   uint32_t receive_next = 0;
-  uint32_t behind = 0;  // How far back the phone may have to retransmit from.
+  uint32_t behind = 0;  // How far back the client may have to retransmit from.
   uint32_t window = 0;
   uint32_t oldest_ack = 0;
   uint32_t send_next = 0;
@@ -68,7 +68,7 @@ struct SocketView {
   SocketState state = SocketState::none;
   Listener listener = Listener::none;  // Only while no socket is open.
   bool stamped = false;                // It is decided as the socket opens, and for life.
-  bool may_end = false;                // It is closing, or its phone has stopped answering.
+  bool may_end = false;                // It is closing, or its client has stopped answering.
   uint32_t receive_next = 0;
   uint32_t window = 0;
   uint32_t buffer = 0;  // No window that it has offered was wider, unless its server has shrunk it.
@@ -81,14 +81,14 @@ struct SocketView {
   Recovery recovery;
   SocketClock clock;
   uint32_t count_shift = 0;   // See shift_past_echo().
-  bool finished = false;      // Its server has no more to send, and the phone has yet to acknowledge that.
+  bool finished = false;      // Its server has no more to send, and the client has yet to acknowledge that.
   bool is_held = false;       // Its server has not closed it, and at least one of the two ends may still send.
-  bool may_time_out = false;  // Its phone has stopped answering, so it may go with no further packet.
+  bool may_time_out = false;  // Its client has stopped answering, so it may go with no further packet.
   // These two share a byte, since the view must fit a BPF program's stack.
   bool is_away : 1 = false;      // There is none, and the last gave no sign of ending. See bpf/gate/tcp/living.hpp.
   bool is_restored : 1 = false;  // It has taken over a moved socket's connection, and its byte counts began only then.
 
-  [[nodiscard]] HOVER_INLINE uint32_t phone_isn() const { return receive_next - bytes_received - 1; }
+  [[nodiscard]] HOVER_INLINE uint32_t client_isn() const { return receive_next - bytes_received - 1; }
   [[nodiscard]] HOVER_INLINE uint32_t own_isn() const { return send_unacked - bytes_acked - 1; }
 
   [[nodiscard]] HOVER_INLINE Position position() const {

@@ -1,7 +1,7 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
 // Linux can make a socket from a cookie's ACK alone, but a firewall would then see no handshake, and NAT or a packet
-// socket loses that socket on the way. On such a host the gate plays the phone's handshake again, to the kernel, and
-// splices the two: the phone goes on with the cookie's numbers, and the host with its own.
+// socket loses that socket on the way. On such a host the gate plays the client's handshake again, to the kernel, and
+// splices the two: the client goes on with the cookie's numbers, and the host with its own.
 // See journal/who-makes-the-socket.md.
 #pragma once
 
@@ -20,8 +20,8 @@ struct HostAnswer {
 struct Splice {
   static constexpr uint32_t least_buffer = 16 << own_window_scale;  // A smaller one may offer less than two units.
 
-  // What the phone was told.
-  uint32_t phone_isn = 0;
+  // What the client was told.
+  uint32_t client_isn = 0;
   uint32_t cookie = 0;
   uint32_t clock = 0;
   Offer options;
@@ -31,32 +31,32 @@ struct Splice {
   uint8_t host_scale = Offer::no_scale;
   uint32_t host_isn = 0;
   uint32_t host_clock = 0;
-  uint16_t phone_window = 0;
-  Shared<uint16_t> is_awaited;  // The phone's segment has gone before any answer came.
+  uint16_t client_window = 0;
+  Shared<uint16_t> is_awaited;  // The client's segment has gone before any answer came.
   uint32_t socket_isn = 0;
   Shared<uint32_t> answers;
 
   HOVER_INLINE void begin(const Judgement& opening, const Packet& packet, uint32_t first_stamp) {
-    phone_isn = opening.phone_isn;
+    client_isn = opening.client_isn;
     cookie = packet.ack - 1;
-    phone_window = packet.window;
+    client_window = packet.window;
     clock = opening.terms.stamped ? first_stamp : opening.terms.clock;
     options = opening.terms.options;
     stamped = opening.terms.stamped;
   }
 
-  // A host that answers with a cookie keeps nothing, so a phone's repeat begins the splice again. A firewall may still
+  // A host that answers with a cookie keeps nothing, so a client's repeat begins the splice again. A firewall may still
   // hold the last ACK of the earlier try. So that answer stands for a socket that opens before the next one comes.
   HOVER_INLINE void follow(const Splice& earlier) {
-    if (earlier.phone_isn == phone_isn && earlier.cookie == cookie) go_by(earlier.answer());
+    if (earlier.client_isn == client_isn && earlier.cookie == cookie) go_by(earlier.answer());
   }
 
-  // Makes as much of a splice as a TIME_WAIT needs, from its phone's FIN. The phone has acknowledged all that the
+  // Makes as much of a splice as a TIME_WAIT needs, from its client's FIN. The client has acknowledged all that the
   // socket sent, so the FIN's ACK and the socket's next number name the same byte.
   HOVER_INLINE void rebuild(const SocketView& remnant, const Packet& fin) {
     cookie = fin.ack - 1;
     host_isn = socket_isn = remnant.send_next - 1;
-    clock = fin.timestamp_echo + 1;  // With no grave, release() would take one off a stamp.
+    clock = fin.timestamp_echo + 1;  // With no closed record, release() would take one off a stamp.
     stamped = true;                  // So that the clock stands still.
     answers.set(1);
   }
@@ -70,14 +70,14 @@ struct Splice {
   }
 
   // Whether a SYN-ACK answers this handshake with another number than the host gave before. That takes two SYNs, as
-  // when a firewall holds one until the phone has repeated itself.
+  // when a firewall holds one until the client has repeated itself.
   [[nodiscard]] HOVER_INLINE bool is_second_answer(const Packet& syn_ack) const {
-    return syn_ack.ack == phone_isn + 1 && host_isn != 0 && syn_ack.seq != host_isn;
+    return syn_ack.ack == client_isn + 1 && host_isn != 0 && syn_ack.seq != host_isn;
   }
 
   // Takes a SYN-ACK from the host. Returns false if it is another handshake's.
   HOVER_INLINE bool take_answer(const Packet& syn_ack, uint8_t scale) {
-    if (syn_ack.ack != phone_isn + 1 || (is_answered() && syn_ack.seq != host_isn)) return false;
+    if (syn_ack.ack != client_isn + 1 || (is_answered() && syn_ack.seq != host_isn)) return false;
     if (!is_answered()) go_by({syn_ack.seq, syn_ack.timestamp, scale});
     answers.increment();
     return true;
@@ -88,30 +88,30 @@ struct Splice {
   // Whether the segment's own half-open socket is there, and its answer still held up. That answer would be taken for
   // the next socket's, so this one must not be ended as a remnant.
   [[nodiscard]] HOVER_INLINE bool holds_back(const Packet& packet, const SocketView& socket) const {
-    return is_awaited.get() != 0 && !is_answered() && socket.phone_isn() == phone_isn && may_answer_cookie(packet) &&
+    return is_awaited.get() != 0 && !is_answered() && socket.client_isn() == client_isn && may_answer_cookie(packet) &&
            packet.ack == cookie + 1;
   }
 
   // Whether this handshake made the socket, which is in the kernel's numbers.
   [[nodiscard]] HOVER_INLINE bool made(const SocketView& socket) const {
-    return (is_answered() || host_isn != 0) && (socket.own_isn() == host_isn || socket.phone_isn() == phone_isn);
+    return (is_answered() || host_isn != 0) && (socket.own_isn() == host_isn || socket.client_isn() == client_isn);
   }
 
-  // All else in a gate sees the socket as its phone does.
+  // All else in a gate sees the socket as its client does.
   HOVER_INLINE void translate(SocketView& socket) const {
     socket.send_unacked += cookie - socket_isn;
     socket.send_next += cookie - socket_isn;
     socket.stamped = stamped && socket.state == SocketState::open;
   }
 
-  [[nodiscard]] HOVER_INLINE uint32_t seq_for_phone(uint32_t seq) const { return seq + cookie - host_isn; }
+  [[nodiscard]] HOVER_INLINE uint32_t seq_for_client(uint32_t seq) const { return seq + cookie - host_isn; }
   [[nodiscard]] HOVER_INLINE uint32_t seq_for_host(uint32_t seq) const { return seq + host_isn - cookie; }
   // A half-open socket's segments get no stamp, and must not get ahead of those that follow.
-  [[nodiscard]] HOVER_INLINE uint32_t clock_for_phone(uint32_t time) const {
+  [[nodiscard]] HOVER_INLINE uint32_t clock_for_client(uint32_t time) const {
     return stamped ? clock : time + clock - host_clock;
   }
 
-  // Whether a SYN proxy stands between the gate and the socket, which is in the phone's numbers.
+  // Whether a SYN proxy stands between the gate and the socket, which is in the client's numbers.
   [[nodiscard]] HOVER_INLINE bool is_proxied(const SocketView& socket) const {
     return socket_isn != host_isn || (socket.state == SocketState::handshake && socket.own_isn() != cookie);
   }
@@ -128,9 +128,9 @@ struct Splice {
     return buffer < least_buffer && host_scale != Offer::no_scale && host_scale != 0;
   }
 
-  // It is rounded down, unless that leaves no room for a segment where the host has some, or can offer no more. A phone
-  // puts a smaller one into such a window only when a timer tells it to, five times a second.
-  [[nodiscard]] HOVER_INLINE uint16_t window_for_phone(uint16_t window, uint32_t buffer, uint32_t segment_size) const {
+  // It is rounded down, unless that leaves no room for a segment where the host has some, or can offer no more. A
+  // client puts a smaller one into such a window only when a timer tells it to, five times a second.
+  [[nodiscard]] HOVER_INLINE uint16_t window_for_client(uint16_t window, uint32_t buffer, uint32_t segment_size) const {
     constexpr uint32_t unit = 1U << own_window_scale;
     constexpr uint32_t usual_segment = 1460;
     constexpr uint32_t tiny_buffer = 8 * unit;
@@ -138,7 +138,7 @@ struct Splice {
     const uint32_t scale = host_scale == Offer::no_scale ? 0 : host_scale % 16;
     const uint32_t bytes = uint32_t{window} << scale;
     const uint32_t whole = bytes - bytes % unit;
-    // A small buffer is offered in the segments that last came, so one unit would stay one. It suits only a phone that
+    // A small buffer is offered in the segments that last came, so one unit would stay one. It suits only a client that
     // has never seen more than two, since Linux keeps its segments to half of that.
     const bool is_all = bytes >= segment_size || buffer < tiny_buffer / 2;
     if (bytes != 0 && bytes <= unit && is_shrunk(buffer) && is_all) return 2;
@@ -153,7 +153,7 @@ struct Splice {
 
   // Neither segment has a timestamp of its own, or the kernel could refuse an earlier one that is on its way (PAWS).
   [[nodiscard]] HOVER_INLINE BareSegment syn() const {
-    return {.seq = phone_isn,
+    return {.seq = client_isn,
             .options = options,
             .window = first_window,
             .flags = static_cast<uint8_t>(tcp::syn | (options.ecn ? tcp::ece | tcp::cwr : 0))};
@@ -161,7 +161,7 @@ struct Splice {
 
   // If the host answered with a cookie of its own, the echo holds the options. Otherwise it would time a round trip.
   [[nodiscard]] HOVER_INLINE BareSegment last_ack(uint16_t window, bool echoes) const {
-    return {.seq = phone_isn + 1,
+    return {.seq = client_isn + 1,
             .ack = host_isn + 1,
             .echo = host_clock,
             .options = {.timestamps = echoes && host_clock != 0},
@@ -169,10 +169,10 @@ struct Splice {
             .flags = tcp::ack};
   }
 
-  // What follows an answer that is awaited, as behind a firewall that asks a program in user space. The phone may have
+  // What follows an answer that is awaited, as behind a firewall that asks a program in user space. The client may have
   // nothing more to send. `is_kept` says that the answer came from a half-open socket.
   [[nodiscard]] HOVER_INLINE BareSegment after_late_answer(bool is_kept) const {
-    return last_ack(phone_window, !is_kept);
+    return last_ack(client_window, !is_kept);
   }
 
  private:
@@ -183,17 +183,18 @@ struct Splice {
 };
 
 // A socket that its server has closed loses its own copy of the splice, and later connections may push out the flow's.
-// The phone's FIN then fits by one number only. So that one must be exact, and a grave, a stamp or the balancer's
-// tracking entry must vouch for the other.
+// The client's FIN then fits by one number only. So that one must be exact, and a closed record, a stamp or the
+// balancer's tracking entry must vouch for the other.
 HOVER_INLINE bool is_fin_of_lost_splice(const GateView& gate, const SocketView& remnant, const Inbound& in) {
   const Packet& fin = in.packet;
   if (!may_answer_cookie(fin) || !fin.has(tcp::fin) || fin.payload_size() != 0) return false;
   if (remnant.receive_next - fin.seq > 1) return false;  // By one, it repeats a FIN whose ACK was lost.
-  const GraveRow& graves = gate.graves(in.hash);
-  if (graves.has_owner(in.hash, Numbers::of(fin)) || is_past_handshake(*gate.tables, in.hash, fin.timestamp_echo))
+  const ClosedRecordRow& closed_records = gate.closed_records(in.hash);
+  if (closed_records.has_owner(in.hash, Numbers::of(fin)) ||
+      is_past_handshake(*gate.tables, in.hash, fin.timestamp_echo))
     return true;
-  const auto any = [](const Grave& /*grave*/) __attribute__((always_inline)) { return true; };
-  return in.evidence == Evidence::tracked && graves.find(in.hash, any) == nullptr;
+  const auto any = [](const ClosedRecord& /*closed record*/) __attribute__((always_inline)) { return true; };
+  return in.evidence == Evidence::tracked && closed_records.find(in.hash, any) == nullptr;
 }
 
 // Whether a TIME_WAIT with no splice may have lost one. It owns a segment whose ACK lags by up to 16 MB, and one splice
@@ -202,7 +203,7 @@ HOVER_INLINE bool may_have_lost_splice(const SocketView& remnant, const Packet& 
   return action == Action::bounce || (action == Action::deliver && remnant.send_next - packet.ack > Position::slack);
 }
 
-// How far the phone's segment has got. Each step uses it up, and a copy comes again.
+// How far the client's segment has got. Each step uses it up, and a copy comes again.
 namespace splicing {
 inline constexpr Step sent_syn{250};
 inline constexpr Step repeated_syn{251};
@@ -227,7 +228,7 @@ HOVER_INLINE bool go_on_splicing(const Splice* splice, const SocketView& socket,
   const bool has_sent_ack = in.step >= splicing::sent_ack;
   const bool answers = splice != nullptr && splice->is_answered() && packet.ack == splice->cookie + 1;
 
-  if (socket.state == SocketState::handshake && answers && socket.phone_isn() == splice->phone_isn) {
+  if (socket.state == SocketState::handshake && answers && socket.client_isn() == splice->client_isn) {
     if (splice->is_proxied(socket) && in.step != splicing::last) {  // The kernel may refuse the proxy's own ACK.
       judgement.replace(Action::deliver, splice->last_ack(packet.window, true), splicing::last);
     } else if (has_sent_ack) {  // The server waits for data (TCP_DEFER_ACCEPT), or its queue is full.
