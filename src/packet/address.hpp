@@ -43,6 +43,9 @@ struct Address {
   [[nodiscard]] uint32_t size() const { return is_ipv4() ? 4 : 16; }
 };
 
+enum class Protocol : uint8_t { tcp, udp, quic };
+constexpr Protocol last_of(Protocol /*tag*/) { return Protocol::quic; }
+
 // What stands for a service's address in a flow. It is never zero. Two IPv6 addresses can have the same name, but not
 // if they differ only in their last 32 bits.
 HOVER_INLINE uint32_t called_name(const Address& address) {
@@ -53,7 +56,15 @@ HOVER_INLINE uint32_t called_name(const Address& address) {
   return name | (name - 1) >> 63;
 }
 
-// A connection's 5-tuple. The protocol is TCP, and the client's family tells which of a service's addresses it called.
+// The same for a flow of datagrams, plain or QUIC, at any service. It is unrelated to TCP's name for that address, so
+// the two protocols share no hash though their ports are equal.
+HOVER_INLINE uint32_t called_name_in_udp(const Address& address) {
+  const uint32_t name = called_name(address) * 0x9e3779b1;  // An odd factor keeps names apart, and none becomes zero.
+  return name << 16 | name >> 16;
+}
+
+// A connection's 5-tuple. The client's family tells which of a service's addresses it called. The protocol is part of
+// `called`, since this struct lies in maps that outlive an upgrade, and BPF's stack has no room for a longer one.
 struct Flow {
   Address client;
   uint16_t client_port = 0;

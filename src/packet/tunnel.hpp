@@ -32,6 +32,8 @@ enum class Evidence : uint8_t {
   // bounce the SYN unless it knows it already.
   surplus = stamp,
 };
+// The label has room for 16. 0.6.1 drops a packet with a value above 3, so one is sent only after an upgrade's finish.
+inline constexpr Evidence last_evidence = Evidence::lookup;
 
 // A SYN is hashed so many times at most to find a gate. If that gate bounces it, the next round begins.
 inline constexpr uint32_t attempts_per_round = 8;
@@ -71,7 +73,8 @@ HOVER_INLINE void write_label(uint8_t* at, const Label& label, bool inner_is_ipv
 [[nodiscard]] HOVER_INLINE Drop read_label(const uint8_t* at, const uint8_t* end, Label& label) {
   if (at + label_size > end) return Drop::truncated;
   const bool well_formed = at[0] == (label_size - 4) / 4 && (at[1] == protocol::ipv4 || at[1] == protocol::ipv6) &&
-                           load16(at + 2) == 0 && load16(at + 4) < max_backends && (at[6] & 0x0c) == 0 &&
+                           load16(at + 2) == 0 && load16(at + 4) < max_backends &&
+                           (at[6] & 0x0f) <= static_cast<uint8_t>(last_evidence) &&
                            at[6] >> 4 <= static_cast<uint8_t>(Leg::reply);
   if (!well_formed) return Drop::bad_tunnel;
   label = {backend_id(load16(at + 4)), static_cast<Leg>(at[6] >> 4), static_cast<Evidence>(at[6] & 0x0f), at[7],

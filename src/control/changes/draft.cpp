@@ -119,9 +119,10 @@ void Draft::resume_from(const Archive& newest) {
 }
 
 void Draft::seed(const ServiceSettings& first) {
-  if (epoch_ != 0 && !service_key(default_name).in(records_).exists.date) {
-    records_ = records_.with(first_rows(first, unix_ms_));
-  }
+  if (epoch_ == 0 || service_key(default_name).in(records_).exists.date) return;
+  const bool is_new_fleet = services_in(records_).empty();
+  records_ = records_.with(first_rows(first, unix_ms_));
+  if (is_new_fleet) records_ = records_.with({fleet_key().row({.level = {current_level, Date::of_seeding(unix_ms_)}})});
 }
 
 void Draft::note_office() {

@@ -6,6 +6,7 @@
 
 #include "fleet/base/role.hpp"
 #include "fleet/records/records.hpp"
+#include "fleet/set/level.hpp"
 #include "fleet/set/policy.hpp"
 
 namespace hover {
@@ -14,12 +15,14 @@ struct FleetRecord {
   Dated<uint16_t> mtu;
   Dated<bool> touched;      // Dating this concerns every gate, so all fetch the next version. A new key needs that.
   Dated<uint64_t> horizon;  // Tombstones from before this clock reading have been erased.
+  Dated<Level> level;
   Dated<std::vector<Ipv4>> controllers;  // Sorted. It tells one with an empty disk whom its list has dropped.
 
   static void fields(auto& self, auto& field) {
     field(1, self.mtu);
     field(2, self.touched);
     field(3, self.horizon);
+    field(4, self.level);
     field(30, self.controllers);
   }
 };
@@ -98,9 +101,6 @@ struct ServiceRecord {
   }
 };
 
-enum class Protocol : uint8_t { tcp, udp, quic };
-constexpr Protocol last_of(Protocol /*tag*/) { return Protocol::quic; }
-
 enum class Listening : uint8_t {
   forgotten,
   closed,  // It takes no new connections, but those that it has are carried.
@@ -122,10 +122,14 @@ struct ListenerRecord {
 };
 
 struct PoolRecord {
-  Dated<bool>
-      listed;  // The last `apply`, which dates each member's presence. A member with an earlier one is left out.
+  // The last `apply`, which dates each member's presence. A member with an earlier one is left out.
+  Dated<bool> listed;
+  Dated<uint32_t> table_size;  // Its Maglev table has at least so many slots.
 
-  static void fields(auto& self, auto& field) { field(1, self.listed); }
+  static void fields(auto& self, auto& field) {
+    field(1, self.listed);
+    field(2, self.table_size);
+  }
 };
 
 // When an `apply` last gave the whole fleet. It left out even what its store had never heard of, so a join takes out

@@ -84,6 +84,13 @@ void read_settings(SignedSet& view, const Records& records, std::string_view ser
   view.set.epoch = version.epoch;
   view.set.counter = version.counter;
   view.service = settings_of(records, service);
+  view.level = fleet_key().in(records).level.value;
+  view.table_sizes.clear();
+  const std::string pools = keys_of(service_document(service), RecordKind::pool);
+  for (const Row& row : records.rows(pools)) {
+    const uint32_t size = record_in<PoolRecord>(row).table_size.value;
+    if (size != 0) view.table_sizes[row.key.substr(pools.size())] = size;
+  }
   const ServiceRecord record = service_key(service).in(records);
   view.policy = {record.balance.value, record.slow_start_s.value, record.evict_silent_after_s.value,
                  record.syns_per_source.value};

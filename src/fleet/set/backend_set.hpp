@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fleet/channel/crypto.hpp"
+#include "fleet/set/level.hpp"
 #include "fleet/set/policy.hpp"
 #include "fleet/set/service_settings.hpp"
 
@@ -96,10 +97,14 @@ struct SignedSet {
   SharedServices services;         // Null in format 1, and until the default service has settings. Act on in_force().
   bool has_clashing_services = false;  // A join has left no room for a listener or a service, so it is not listed.
   SharedFormerDoors former_doors = std::make_shared<FormerDoors>();
+  Level level = 0;
+  std::map<std::string, uint32_t, std::less<>> table_sizes;  // By pool: the least slots, if the records give any.
   // A balancer adds these two for the builder of its table.
   std::vector<uint16_t> load_weights;  // By id, or empty.
   uint32_t load_serial = 0;            // Rises whenever they change.
 
+  // Whether no node runs the last release, or can go back to it.
+  [[nodiscard]] bool is_upgrade_finished() const { return level >= current_level; }
   [[nodiscard]] const MemberTerms& terms_of(BackendId member) const;
   [[nodiscard]] BackendId stamped_id(BackendId member) const {
     const auto kept = kept_ids.find(member);

@@ -29,13 +29,14 @@ struct PoolShare {
   }
 };
 
-// One TCP port, on each of its service's addresses.
+// One protocol and port, on each of its service's addresses.
 struct ServiceListener {
   static constexpr size_t max_pools = 8;
 
   uint16_t port = 0;
   bool is_open = true;  // If not, it takes no new connections, but those that it has are carried.
   std::vector<PoolShare> split = {{std::string(default_name), 100}};
+  Protocol protocol = Protocol::tcp;
 
   friend bool operator==(const ServiceListener&, const ServiceListener&) = default;
 };
