@@ -116,4 +116,4 @@ The records of runs 4 to 6 are gone, so we stalled hosts on one machine instead.
 So it takes a stall of the gate and of a balancer at once, and the controllers said so each time. The lab counts such an answer as an acknowledgement, and allows no grace unless its own scenario caused the stall.
 The large runs had stalls of up to 11 s, and changes that took 7 to 45 s to reach a balancer. We infer that this was their cause, but cannot show it without running them again.
 
-No design can close that gap and still answer: both nodes must forward without the controllers, and neither has heard. `tests/finds/record/test_stalled_hosts_keep_drains.py` holds the last row.
+No design can close that gap and still answer: both nodes must forward without the controllers, and neither has heard. `tests/finds/drain/test_stalled_hosts_keep_drains.py` holds the last row.

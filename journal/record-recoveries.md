@@ -1,6 +1,6 @@
 # The control plane's record through recoveries
 
-`RECORD_SEED=SEED RECORD_SECONDS=60 pytest tests/finds/control/test_control_record.py -k recoveries` loses two or three disks again and again while three clients write.
+`RECORD_SEED=SEED RECORD_SECONDS=60 pytest tests/finds/store/test_control_record.py -k recoveries` loses two or three disks again and again while three clients write.
 The balancer is up, lagging or silent, and the last disk is current, lagging, lost or out of reach. A backup is taken just before each loss, and restored among older ones.
 Each request sets all of what it names, so the check does not meet [one_date_per_backend](bugs/one_date_per_backend.md).
 

@@ -47,4 +47,4 @@ The member's record [names that id too](bugs/kept_id_needs_the_gates_process.md)
 ## The evidence
 
 `tests/unit/fleet_records_test.cpp` has the join's three laws as properties, over rows that often share a date. Another says that no late copy ends a connection or leaves a member without an entry.
-`fleet_histories_test.cpp` runs real gates and balancers through both cases above, and `tests/finds/control/test_one_id_for_two_gates.py` does so with real phones.
+`fleet_histories_test.cpp` runs real gates and balancers through both cases above, and `tests/finds/store/test_one_id_for_two_gates.py` does so with real phones.

@@ -46,7 +46,7 @@ Take two runs. In one, a backend was drained, its disk was put back, every backe
 Every node that is up has the same disk and gets the same bytes in both, so it acts alike. The second run must let phones in, since forwarding may not wait for the controllers. So the first does.
 
 There are no odds to this: given those four faults at once the backend takes its full share, until one poll or greeting from a node that knows of the drain reaches it. Its phones are served, and are drained again then.
-The second test of `tests/finds/gate/test_old_disk_on_an_island.py` stays marked.
+The second test of `tests/finds/drain/test_old_disk_on_an_island.py` stays marked.
 
 ## The strict rule, measured
 
@@ -57,7 +57,7 @@ The second test of `tests/finds/gate/test_old_disk_on_an_island.py` stays marked
 | A power cut, and no quorum: clients served, of 60 | 60 | 0 |
 | An old disk on an island, where both backends have rebooted | The drained one takes clients | The sound one serves nobody either |
 
-So the patch turns two ordinary faults into a total outage, to spare some clients a second drain after four. It is not applied. `tests/finds/gate/test_power_cut_lets_phones_in.py` holds the first row.
+So the patch turns two ordinary faults into a total outage, to spare some clients a second drain after four. It is not applied. `tests/finds/drain/test_power_cut_lets_phones_in.py` holds the first row.
 
 ## A boot that follows an unwatched one
 

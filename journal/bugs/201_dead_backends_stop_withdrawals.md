@@ -6,4 +6,4 @@
 - **Fix:** It sends the first 200, a count of the rest, and its loss in a field that 0.6.0 skips.
 - **What is left:** Beyond the first 200, two balancers compare only their counts. And such a balancer still makes no lookups for a starved peer.
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_201_dead_backends_stop_withdrawals.py`.
+- **Test:** `tests/finds/withdrawal/test_201_dead_backends_stop_withdrawals.py`.

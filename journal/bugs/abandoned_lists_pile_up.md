@@ -4,4 +4,4 @@
 - **How it showed:** Readers got 503 after 30 s. Their lists were written all the same, so those that asked again waited behind them. Once a controller is 30 s behind, its queue only grows, and no read token gets an answer. One pause is enough to begin that.
 - **Cause:** A reader's place is freed when the server gives up on its request, but the work stayed in the queue.
 - **Fix:** An answer whose time has run out is not written. The queue then holds no more than the places allow.
-- **Test:** `tests/finds/stress/test_abandoned_lists_pile_up.py`.
+- **Test:** `tests/finds/channel/test_abandoned_lists_pile_up.py`.

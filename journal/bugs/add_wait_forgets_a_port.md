@@ -5,4 +5,4 @@
 - **Cause:** `GateWatch::set_backends` forgot what a gate served when its address joined again.
 - **Fix:** It keeps the ports for an hour after the removal, across [restarts](../recollection.md) too.
 - **Cost:** A host that comes back within the hour with fewer ports on purpose reads as ailing until the hour is over, as after an `undrain`. It still gets phones on the others.
-- **Test:** `tests/finds/operator/test_add_wait_forgets_a_port.py`.
+- **Test:** `tests/finds/cli/test_add_wait_forgets_a_port.py`.

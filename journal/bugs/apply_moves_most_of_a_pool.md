@@ -4,4 +4,4 @@
 - **How it showed:** The file only lacked three `pool` lines.
 - **Cause:** The rule of half counted a backend as lost only if it stopped being active.
 - **Fix:** It also counts one that moves to a pool which does not serve the service.
-- **Test:** `tests/finds/operator/test_apply_moves_most_of_a_pool.py`.
+- **Test:** `tests/finds/changes/test_apply_moves_most_of_a_pool.py`.

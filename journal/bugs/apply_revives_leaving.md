@@ -4,5 +4,5 @@
 - **How it showed:** An `apply` with no state, of a file that still listed a `leaving` backend, made it active.
 - **Cause:** Only `draining` was left alone.
 - **Fix:** Any drain is. A listed backend stays in the set, so it becomes `draining`, with the same deadline.
-- **Test:** `tests/finds/control/test_apply_revives_leaving.py`.
+- **Test:** `tests/finds/changes/test_apply_revives_leaving.py`.
 - **Cost:** To undo a removal, a list must now say `state = "active"`, or the operator runs `undrain`.

@@ -17,5 +17,5 @@
 
 - **Fix:** The fleet is its own responder: a gate probes the service's address, and [sends its replies through balancers](../reply-paths.md) while only that way works. Where none does, the backend is left out for [serving fewer phones than its pool](../serving-health.md).
   The argument above missed that a count of finished handshakes, unlike a ratio, cannot be lowered by fakes.
-- **Test:** `tests/finds/balancer/test_backend_that_cannot_answer.py`.
+- **Test:** `tests/finds/health/test_backend_that_cannot_answer.py`.
 - **Status:** Fixed.

@@ -7,4 +7,4 @@
 - **Fix:** The command also refuses if the file logs a change that the new backup does not, unless a full log has aged it out (`has_lost_changes`). Restoring the file brings its log back, and so ends the refusal.
 - **Cost:** After a recovery from the balancers, a scheduled backup to the same file fails until that file is restored or moved.
 - **What is left:** Against controllers before 0.5.0 only the versions are compared.
-- **Test:** `tests/finds/operator/test_backup_after_a_loss_erases_the_last.py`.
+- **Test:** `tests/finds/store/test_backup_after_a_loss_erases_the_last.py`.

@@ -5,4 +5,4 @@
   Of 160 phones, 44 had no answer in 20 s if it forwarded in threads, and 12 in XDP.
 - **Cause:** Nothing tries a balancer's own data port. Hellos and the answers to its polls come to the control port, and the probe of its firewall is only for plain IP (`ServiceDevice::probe`).
 - **Fix:** Peers probe its data port, and announce each probe at its control port. Six missing in a row count as a [loss](../one-withdrawal-rule.md).
-- **Test:** `tests/finds/balancer/test_balancer_with_shut_data_port_stays.py`.
+- **Test:** `tests/finds/withdrawal/test_balancer_with_shut_data_port_stays.py`.

@@ -8,4 +8,4 @@
 - **Why not any gate that holds the set, or has connections:** One that has lost only its disk keeps its former id and phones, and accepts nothing until the set has caught up. The backup's id is the right one for it.
 - **What that left:** The evidence is in the memory of the controller that takes the restore. If that has not heard a gate accept since it started, the backup gives that id: a model tester drained two of three backends, restarted the controllers and restored, and 25 of 90 phones hung. Where two histories gave one id to two backends, the one that was seen to accept keeps it.
 - **Second fix:** In format 2 the id that was given last holds, and [a gate keeps the one that its connections carry](../records-and-their-join.md#one-id-for-two-gates). The tester's case is now in the test.
-- **Test:** `tests/finds/control/test_blind_restore_changes_ids.py`, and both sides of the rule in `tests/unit/control_gate_history_test.cpp`.
+- **Test:** `tests/finds/store/test_blind_restore_changes_ids.py`, and both sides of the rule in `tests/unit/control_gate_history_test.cpp`.

@@ -8,4 +8,4 @@
 - **Considered:** Counting any message on the data port as company. A single deaf balancer would then stay for 4 s instead of 1.2.
 - **Cost:** None while the control port works.
 - **What is left:** Deaf balancers make no lookups and fetch no set. One whose peers are all down, or of an earlier release, still leaves.
-- **Test:** `tests/finds/balancer/test_blocked_control_port_empties_ecmp.py`, and `Withdrawal.*`.
+- **Test:** `tests/finds/withdrawal/test_blocked_control_port_empties_ecmp.py`, and `Withdrawal.*`.

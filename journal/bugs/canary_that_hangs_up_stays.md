@@ -5,4 +5,4 @@
 - **Cause:** `Laggards` compared backends only within a pool.
 - **Fix:** Balancers also compare the pools of a split, and name one only while half of the split's parts keep up. Its gates still leave only if most of their own clients failed. In one run 123 clients failed.
 - **Cost:** None was seen.
-- **Test:** `tests/finds/balancer/test_canary_that_hangs_up_stays.py`.
+- **Test:** `tests/finds/health/test_canary_that_hangs_up_stays.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A door counted as one-way until connections on which the server had spoken came to an end.
 - **Fix:** It goes by how many connections last, which shows at once. See [Blaming a server](../blaming-a-server.md).
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_common_hang_up_hides_a_faulty_server.py`.
+- **Test:** `tests/finds/health/test_common_hang_up_hides_a_faulty_server.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only the controller's memory held the start.
 - **Fix:** [The gate reports it](controllers_blip_starts_slow_start.md).
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_controller_restart_ends_slow_start.py`.
+- **Test:** `tests/finds/placement/test_controller_restart_ends_slow_start.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Each controller timed the removal only in memory.
 - **Fix:** It keeps the age on its disk, as it does a drain's. A stored time of day was rejected, since a wrong clock would then close early.
 - **Cost:** While a removal runs, 0.6.0 cannot read that file, and starts without it.
-- **Test:** `tests/finds/known/test_controller_restart_restarts_service_deadline.py`.
+- **Test:** `tests/finds/drain/test_controller_restart_restarts_service_deadline.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The controller began a slow start for any gate that it had found silent.
 - **Fix:** The gate times its own slow start, and reports it (`src/gate/placement/warming.hpp`). The time is in its tables, so its own restart begins none either. A gate that balancers still reach keeps its weight.
 - **Cost:** A gate of 0.6.0 reports none, so under newer controllers it starts at its full share.
-- **Test:** `tests/finds/balancer/test_controllers_blip_starts_slow_start.py`, and `SlowStart.*`.
+- **Test:** `tests/finds/placement/test_controllers_blip_starts_slow_start.py`, and `SlowStart.*`.

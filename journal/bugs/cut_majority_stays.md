@@ -10,4 +10,4 @@
 - **Measured:** The simulation's partitions now demand that of every balancer which can hear of one whole peer. None of 300 fails, but none does without this fix either, so only the tests below show it.
 - **What is left:** In a busier fleet over two thirds of the balancers still stay for a small share of the gates, and those gates' phones on them wait. Leaving would stake all phones on a capacity that no node knows.
   A balancer also stays if no node can tell it of a better one. It gets the same packets as in a run in which those gates have crashed and all balancers must stay, however long it waits.
-- **Test:** `tests/finds/balancer/test_cut_majority_stays.py`, whose busy case is marked, `Withdrawal.MostBalancers*` and `Withdrawal.InAQuietFleet...`.
+- **Test:** `tests/finds/withdrawal/test_cut_majority_stays.py`, whose busy case is marked, `Withdrawal.MostBalancers*` and `Withdrawal.InAQuietFleet...`.

@@ -5,4 +5,4 @@
 - **Cause:** Only that controller sent the weights.
 - **Fix:** It also sends them to the other controllers, which pass them on.
 - **Cost:** A balancer gets each part once from every controller.
-- **Test:** `tests/finds/balancer/test_cut_off_controller_keeps_the_weights.py`.
+- **Test:** `tests/finds/placement/test_cut_off_controller_keeps_the_weights.py`.

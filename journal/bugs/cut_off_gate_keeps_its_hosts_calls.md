@@ -7,4 +7,4 @@
 - **Fix:** In a fleet whose services name another pool, they go to the fleet once no node has polled the gate for 5 s.
 - **Cost:** If the host reaches no balancer at all, those calls wait, although its own server may still be the right one.
 - **What is left:** See the paused gate's file.
-- **Test:** `tests/finds/gate/test_cut_off_gate_keeps_its_hosts_calls.py`.
+- **Test:** `tests/finds/own_calls/test_cut_off_gate_keeps_its_hosts_calls.py`.

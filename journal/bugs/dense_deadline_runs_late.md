@@ -5,5 +5,5 @@
 - **Cause:** Each close costs about 38 µs, mostly in the kernel.
 - **Tried:** `experiments/dense-look-ahead.patch` took a fifth off the main thread's work, and the last close came at 17.1 s, against 16.9 s.
 - **Rejected:** Starting early by the count. It would reset clients before the deadline that they were promised, which is the worse harm.
-- **Test:** `tests/finds/resets/test_dense_deadline_runs_late.py`.
+- **Test:** `tests/finds/drain/test_dense_deadline_runs_late.py`.
 - **Status:** Open. A [spread](../../docs/draining.md#spread-a-drain) avoids it.

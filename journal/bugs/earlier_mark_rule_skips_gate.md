@@ -7,4 +7,4 @@
 - **Fix:** When another rule comes first, the gate moves its own ahead of that, though never ahead of the rule for the host's own addresses.
 - **What was ruled out:** A fixed priority of 0 or 1. Linux would then give all rules that name none the priority 0, in the opposite order.
 - **Cost:** Replies go round the gate until its process has seen the new rule, and for good if that rule's priority is 0 or 1. They still follow no mark.
-- **Test:** `tests/finds/gate/test_earlier_mark_rule_skips_gate.py`.
+- **Test:** `tests/finds/host/test_earlier_mark_rule_skips_gate.py`.

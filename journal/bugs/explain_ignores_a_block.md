@@ -4,4 +4,4 @@
 - **How it showed:** The client got no answer, and `explain` named the backend that its packets would go to.
 - **Cause:** Blocks are applied before the decision that `explain` shows.
 - **Fix:** The answer begins with any block that holds the address.
-- **Test:** `tests/finds/operator/test_explain_ignores_a_block.py`.
+- **Test:** `tests/finds/cli/test_explain_ignores_a_block.py`.

@@ -6,4 +6,4 @@
 - **Fix:** It looks before that. And in a flood, unfinished SYNs count only if no handshake at all finishes. See [Blaming a server](../blaming-a-server.md).
 - **What is left:** Fakes still hold its places, so in such a flood the backend gets less than its share.
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_fake_syns_leave_capped_backend_out.py`.
+- **Test:** `tests/finds/placement/test_fake_syns_leave_capped_backend_out.py`.

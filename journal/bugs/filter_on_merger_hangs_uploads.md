@@ -6,4 +6,4 @@
 - **Cause:** `Merger::set_up` (`src/daemon/gate/host/merger.cpp`) checks only that its own filter is there, and `Merger::mend` goes on renewing the lease. A segment that the other filter has passed never returns to the fleet's device.
 - **Fix:** While another filter comes first, the gate logs that and lets the lease lapse, so within a second uploads pass unmerged.
 - **See also:** [tcx_program_on_own_device](tcx_program_on_own_device.md).
-- **Test:** `tests/finds/gate/test_filter_on_merger_hangs_uploads.py`.
+- **Test:** `tests/finds/tcp/test_filter_on_merger_hangs_uploads.py`.

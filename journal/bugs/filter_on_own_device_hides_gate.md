@@ -6,4 +6,4 @@
 - **Cause:** `Wiring::overtake_filters` looks only at what comes in by the fleet's devices. A reply that another filter has passed goes into the TUN device, which nobody reads.
 - **Fix:** It is overtaken there too.
 - **What is left:** As on the fleet's device, that ends with the process. For tcx, see [tcx_program_on_own_device](tcx_program_on_own_device.md).
-- **Test:** `tests/finds/gate/test_filter_on_own_device_hides_gate.py`.
+- **Test:** `tests/finds/host/test_filter_on_own_device_hides_gate.py`.

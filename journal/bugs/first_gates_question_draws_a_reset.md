@@ -6,7 +6,7 @@
   That has one number, the phone's first plus one. It fits the second backend's handshake too, and its socket until the phone has sent a byte.
 - **Fix:** A balancer marks a SYN that it takes from a gate which had held it for 2.8 s or more. A bare RST with that SYN's number is then shown to every gate but the one that has it now.
 - **Cost:** If such a phone really has gone, its second backend learns of it only once the mark has lapsed, after 130 s. That can hold up a drain.
-- **Test:** `tests/finds/known/test_first_gates_question_draws_a_reset.py`, and `ABareResetIsKeptOnlyFromAGateThatWasTheSecondToAnswer` in `tests/unit/balancer_inquiry_test.cpp`.
+- **Test:** `tests/finds/placement/test_first_gates_question_draws_a_reset.py`, and `ABareResetIsKeptOnlyFromAGateThatWasTheSecondToAnswer` in `tests/unit/balancer_inquiry_test.cpp`.
 
 We rejected these by reasoning:
 

@@ -7,4 +7,4 @@
 - **What failed:** We first weighed all unfinished handshakes by the share that finishes. That still stood for 2 s of arrivals, although real handshakes take milliseconds, and the backend got 46 to 129.
 - **What is left:** An answer lapses after 2 s, so the first seconds of a flood still act as before.
 - **Cost:** None measured.
-- **Test:** `tests/finds/balancer/test_flood_cancels_a_slow_start.py` and `Room.AFloodPutsNoGateOver...`.
+- **Test:** `tests/finds/placement/test_flood_cancels_a_slow_start.py` and `Room.AFloodPutsNoGateOver...`.

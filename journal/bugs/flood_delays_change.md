@@ -13,4 +13,4 @@
   | [Take each page of claims in as it comes, and look for changes between messages](../experiments/claims-piecemeal.patch) | 4.1, 3.5 |
 
   We had guessed that changes wait behind lookups. Timers showed that they wait for single pieces of work: taking in one tick's claims lasted up to 5 s, a batch of poll answers 1.2 s, and a round of sending 1.6 s. Even the plain table takes 0.5 to 0.8 s at that share. The second patch splits the first two, and seems to help, but is still late. Neither is applied.
-- **Test:** `tests/finds/stress/test_flood_delays_change.py`. It judges a wait, and [has passed](leads-balancer.md#the-four-tests-of-a-starved-fleet) with no change aimed at it.
+- **Test:** `tests/finds/floods/test_flood_delays_change.py`. It judges a wait, and [has passed](leads-balancer.md#the-four-tests-of-a-starved-fleet) with no change aimed at it.

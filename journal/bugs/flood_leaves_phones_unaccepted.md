@@ -6,5 +6,5 @@
 - **Fix:** Overdue repeats are kept by their SYN's options, and every other turn goes to the rarest. Options with 500 overdue are a flood's, and leave the others the last 20 repeats and 200 notices a second. The budget is unchanged.
   A flood that [imitates the phones](flood_imitates_phones.md) still delays them.
 - **What went wrong on the way:** Turns alone helped only once the flood was over, since its first repeats spent the budget as it came.
-- **Test:** `tests/finds/record/test_flood_leaves_phones_unaccepted.py`.
+- **Test:** `tests/finds/handshake/test_flood_leaves_phones_unaccepted.py`.
 - **Cost:** Behind a flood with its own options and another with many, a phone waits up to twice as long as it did.

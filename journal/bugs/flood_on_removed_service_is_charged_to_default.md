@@ -4,5 +4,5 @@
 - **How it showed:** 12 to 23 of the default service's 30 moved connections lost a packet.
 - **Cause:** All closed doors shared one number, and so had no service.
 - **Fix:** A closed door keeps a number of its own.
-- **Test:** `tests/finds/balancer/test_flood_on_removed_service_is_charged_to_default.py`.
+- **Test:** `tests/finds/floods/test_flood_on_removed_service_is_charged_to_default.py`.
 - **Cost:** None.

@@ -4,5 +4,5 @@
 - **How it showed:** 36 of 60 phones that first spoke 2 s after the flood waited over 10 s, the longest 25 s.
 - **Cause:** Only best-effort referrals expired.
 - **Fix:** Every referral expires after 1 s. See [Ranking evidence](../ranking-evidence.md).
-- **Test:** `tests/finds/stress/test_flood_outlives_itself.py`.
+- **Test:** `tests/finds/floods/test_flood_outlives_itself.py`.
 - **Cost:** None.

@@ -8,4 +8,4 @@
 - **What failed:** [A second allowance for SYNs that come again](../experiments/repeated-syns-pass-the-limit.patch). The client was then answered in 9 tries of 10. It was answered in none once the forger sent each fake twice, and a real host could get twice its limit.
 - **What would end it:** A limit on finished handshakes. That is another setting, which would let every SYN reach a gate. It was not built.
 - **Meanwhile:** The limit is off by default, and `hover exempt` spares an address.
-- **Test:** `tests/finds/balancer/test_forged_syns_use_up_a_clients_limit.py`, marked.
+- **Test:** `tests/finds/floods/test_forged_syns_use_up_a_clients_limit.py`, marked.

@@ -6,5 +6,5 @@
 - **Cause:** It is behind, and most of its connections did fail.
 - **What failed:** [Giving each /24 or /48 one voice](../experiments/spare-served-networks.patch). Hang-ups did not count while a door served most of the networks that called it, and the attack ended. But [a server that failed one large network](server_that_fails_the_largest_network_stays.md) then stayed in, so it was taken back.
 - **Why no rule can tell:** In another run that host is a carrier's NAT, and one server hangs up on it by mistake. That server must be left out. Both runs have the same packets, but for bytes that only the server can judge. Waiting shows nothing new, and fails that carrier's clients meanwhile.
-- **Test:** `tests/finds/balancer/test_garbage_shuts_a_sound_backend.py` and `Outcomes.NorDoTheyShutADoorThatServesItsOwnPhones`, both marked.
+- **Test:** `tests/finds/health/test_garbage_shuts_a_sound_backend.py` and `Outcomes.NorDoTheyShutADoorThatServesItsOwnPhones`, both marked.
 - **Status:** Open. The attack moves new clients and fails none, so it is the lesser harm, and it shuts no service.

@@ -7,4 +7,4 @@
 - **What that left:** The gate's set is older by its counter, so it is not merged, and the drain ends unless a backup has it. The digests are in memory: if all controllers restart before the gate is heard, it keeps its entry until that changes, or a `hover restore`.
 - **Second fix:** In format 2 the gate [offers its copy](../records-and-their-join.md#offers) until the store covers it, whatever the numbers and with no memory in a controller. The drain survives, and is held. The test now restarts the controllers too.
 - **A wrong guess:** The first test opened the lost epoch with a restore, and passed. A recovery from a balancer adds a million to the counter, so the gate saw that it was behind.
-- **Test:** `tests/finds/control/test_gate_keeps_drain_of_twin_epoch.py`.
+- **Test:** `tests/finds/drain/test_gate_keeps_drain_of_twin_epoch.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The gate makes the service's address local, so no route led into `hover-in`.
 - **Fix:** A [filter of the gate's](../following-routes.md) hands the balancer its packets.
   The balancer's threads then reached the gate by the loopback, and so by its process, and some phones hung while that was down. The gate's program now runs on the loopback too.
-- **Test:** `tests/finds/networks/test_gate_withdraws_its_hosts_balancer.py`.
+- **Test:** `tests/finds/withdrawal/test_gate_withdraws_its_hosts_balancer.py`.

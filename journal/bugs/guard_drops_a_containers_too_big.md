@@ -5,4 +5,4 @@
 - **How it showed:** A draining host's way out took 1,300 bytes, and its container's link 1,500. The container connected to the service, but no message of 20 kB arrived.
 - **Cause:** The host answers with "too big", and Linux sends that from the called address, since the host has it. Once the host's own server has answered the container, their bridge has the guard `hover_gate_net`. That drops any such error from a service's address (`may_leave`).
 - **Fix:** The guard lets that error pass on a device that may lead to containers.
-- **Test:** `tests/finds/clients/test_guard_drops_a_containers_too_big.py`.
+- **Test:** `tests/finds/own_calls/test_guard_drops_a_containers_too_big.py`.

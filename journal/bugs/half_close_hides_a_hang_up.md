@@ -5,4 +5,4 @@
 - **Cause:** The first fix for one-way protocols counted a connection as served if its client had sent bytes and closed first.
 - **Fix:** Such a connection is not served, as in 0.6.0. One-way servers are spared in another way. See [Blaming a server](../blaming-a-server.md).
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_half_close_hides_a_hang_up.py`.
+- **Test:** `tests/finds/health/test_half_close_hides_a_hang_up.py`.

@@ -5,4 +5,4 @@
 - **How it showed:** A server that shut down its sending half and read on had 40 phones under a cap of 10, and `backend list` showed none.
 - **Cause:** The server's FIN was taken for the end of the connection.
 - **Fix:** A connection counts until its server can neither read nor write. See [still-connected](../still-connected.md).
-- **Test:** `tests/finds/clients/test_half_closed_connections_pass_the_cap.py`.
+- **Test:** `tests/finds/placement/test_half_closed_connections_pass_the_cap.py`.

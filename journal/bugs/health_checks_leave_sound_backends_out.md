@@ -5,4 +5,4 @@
 - **Cause:** They were behind by design, and [health checks counted as hang-ups](health_checks_fail_every_trial.md).
 - **Fix:** The same as for that bug.
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_health_checks_leave_sound_backends_out.py`.
+- **Test:** `tests/finds/health/test_health_checks_leave_sound_backends_out.py`.

@@ -5,4 +5,4 @@
 - **Cause,** by reading: An heir allows 16 KiB beyond its line unless the balancer has proved the orphan, and a new balancer has nothing to prove it by. Accepting any listed 5-tuple could reset a client that has redialled.
 - **Fix:** A balancer that has no evidence asks the heirs too. A line with the 5-tuple makes it seek every member's no, and only that proof draws the reset.
 - **Cost:** Up to 2,000 more questions a second from each balancer, for an hour after a boot has ended. With over 200 such boots it asks none.
-- **Test:** `tests/finds/record/test_heirs_ignore_phone_after_download.py`.
+- **Test:** `tests/finds/resets/test_heirs_ignore_phone_after_download.py`.

@@ -5,4 +5,4 @@
 - **Cause:** We relied on the manual's order of upgrades, and an old balancer answers no such question.
 - **Fix:** A poll says whether its sender clears lines. An heir that only old balancers poll resets as 0.6.0 does.
 - **Cost:** Such a fleet keeps 0.6.0's odds of resetting a later connection.
-- **Test:** `tests/finds/gate/test_heirs_wait_for_new_balancers.py`.
+- **Test:** `tests/finds/upgrade/test_heirs_wait_for_new_balancers.py`.

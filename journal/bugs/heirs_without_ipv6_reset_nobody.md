@@ -6,4 +6,4 @@
 - **Fix:** It always allows them, unless the kernel has no IPv6.
 - **What is left:** An heir whose host has no IPv6 route still cannot send those resets.
 - **Cost:** None.
-- **Test:** `tests/finds/clients/test_heirs_without_ipv6_reset_nobody.py`.
+- **Test:** `tests/finds/resets/test_heirs_without_ipv6_reset_nobody.py`.

@@ -6,4 +6,4 @@
 - **Cause:** The host keeps no half-open socket, so the phone's repeat begins the splice again (`choose_opening`, `src/bpf/gate/tcp/splice.hpp`), which forgets the host's answer. The held ACK then opens a socket, and `follow_open_splice` gives it no splice, since that has no answer. The socket speaks in its own numbers, and the phone's next segment draws a reset.
 - **Fix:** A splice that begins again keeps the host's last answer (`Splice::follow`), and a socket that opens before the next answer is given that one. No ACK is sent for it, since the host's cookie may have run out.
 - **What it left:** A host's cookie that changes between two tries. See [held_ack_meets_next_cookie](held_ack_meets_next_cookie.md).
-- **Test:** `tests/finds/clients/test_held_ack_loses_splice.py`.
+- **Test:** `tests/finds/tcp/test_held_ack_loses_splice.py`.

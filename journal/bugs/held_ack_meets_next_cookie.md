@@ -9,4 +9,4 @@
 - **Cost:** The table takes about 1.3 MB. A handshake with one answer never writes to it.
 - **Two twins,** each of which hung 2 of 2 phones on 0.5.0. A gate that restarted between the second answer and the held ACK forgot the first; the next process now takes the table over. And a socket behind a SYN proxy has the number of no answer;
   the ACK that the proxy sends the phone now says which answer stands (`follow_proxy`).
-- **Test:** `tests/finds/clients/test_held_ack_meets_next_cookie.py`.
+- **Test:** `tests/finds/tcp/test_held_ack_meets_next_cookie.py`.

@@ -4,4 +4,4 @@
 - **How it showed:** The repeat said "Already so", and all 20 connections stayed.
 - **Cause:** Only format 2's edits started such a drain afresh.
 - **Fix:** Format 1's do too.
-- **Test:** `tests/finds/resets/test_held_drain_stays_in_format_1.py`.
+- **Test:** `tests/finds/upgrade/test_held_drain_stays_in_format_1.py`.

@@ -9,4 +9,4 @@
 - **Cost:** One more lookup in a hash table for each SYN-ACK of the host's.
 - **Wrongly guessed:** That a listener which is bound to a device would still hang, since the socket was looked up from the device that the answer leaves by. Its test passes on 0.5.0: such an answer leaves by the bound device.
   The lookup has gone all the same. The answer carries its half-open socket, and the gate reads from that whether it is still waiting. A VRF was not tried, for want of one in the test kernel.
-- **Test:** `tests/finds/clients/test_host_answers_splice_twice.py`.
+- **Test:** `tests/finds/tcp/test_host_answers_splice_twice.py`.

@@ -6,4 +6,4 @@
 - **Fix:** A gate that both have lost counts against neither.
 - **What is left:** While a gate is silent for all, the balancer may wait a round and 3 s, as for lost gates, and not 2 s.
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_idle_backend_keeps_lossy_balancer_in.py`.
+- **Test:** `tests/finds/withdrawal/test_idle_backend_keeps_lossy_balancer_in.py`.

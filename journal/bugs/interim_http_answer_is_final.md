@@ -5,4 +5,4 @@
 - **Cause:** The HTTP client returned the first status, and always waited for the whole body.
 - **Fix:** It skips 1xx answers, which share the head's limit of 8 KiB. The hook stops at the header.
 - **Cost:** None.
-- **Test:** `tests/finds/clients/test_interim_http_answer_is_final.py`.
+- **Test:** `tests/finds/health/test_interim_http_answer_is_final.py`.

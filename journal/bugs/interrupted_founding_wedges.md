@@ -4,5 +4,5 @@
 - **How it showed:** Two founders were killed with empty logs, and the three then found no quorum.
 - **Cause:** An empty log counted as data to resume on.
 - **Fix:** It was gone with the new way of founding: a cluster that finds no quorum is replaced. See [refounding.md](../refounding.md).
-- **Test:** `tests/finds/operator/test_interrupted_founding_wedges.py`.
+- **Test:** `tests/finds/store/test_interrupted_founding_wedges.py`.
 - **Cost:** Nothing.

@@ -6,4 +6,4 @@
 - **Cause:** For its first 3 s, `Warming::follow` ignores a look that finds no server, and keeps its predecessor's word. By reading, a restart of the server while the gate's process is down is missed too.
 - **Fix:** A look that finds no listener counts at once.
 - **Cost:** None. A server that stops and starts wholly while the gate's process is down is still missed.
-- **Test:** `tests/finds/gate/test_joint_restart_skips_slow_start.py`.
+- **Test:** `tests/finds/placement/test_joint_restart_skips_slow_start.py`.

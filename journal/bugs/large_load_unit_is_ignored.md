@@ -5,4 +5,4 @@
 - **Cause:** The gate clamped the load, to fit 32 bits of thousandths.
 - **Fix:** The whole load goes in [a further field](small_load_unit_is_ignored.md), which 0.6.0 skips. Loads up to 10^15 now count.
 - **Cost:** None.
-- **Test:** `tests/finds/clients/test_large_load_unit_is_ignored.py`.
+- **Test:** `tests/finds/placement/test_large_load_unit_is_ignored.py`.

@@ -8,4 +8,4 @@
 - **Cost:** The third controller that a command tries has 1 s to commit, and had 3 s that nobody waited for.
 - **What that left:** A command that is interrupted by a signal leaves its request good for the rest of its 5 s.
 - **Second fix:** In format 2 every request is dated, so the fence that had lost now works. A command sends the date that it read, and its request [cannot alter what was asked for since](../dated-requests.md#a-request-that-outlives-its-sender).
-- **Test:** `tests/finds/operator/test_late_first_try_undoes_undrain.py`.
+- **Test:** `tests/finds/changes/test_late_first_try_undoes_undrain.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The socket's splice goes with the socket, and the flow's copy had been pushed out of its table of 65,536.
 - **Fix:** The list of living connections holds each one's splice until it ends. See [moved-sockets](../moved-sockets.md).
 - **A twin:** The same table lost the splice of a socket that its server had closed, so the phone's FIN was not acknowledged. That splice is now rebuilt from the FIN (`GateMoves.AFinIsAcknowledgedThoughLaterConnectionsHavePushedOutItsSplice`).
-- **Test:** `tests/finds/clients/test_late_move_loses_splice.py`.
+- **Test:** `tests/finds/tcp/test_late_move_loses_splice.py`.

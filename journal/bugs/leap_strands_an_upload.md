@@ -4,4 +4,4 @@
 - **How it showed:** Phones without timestamps lost their uplink for 0.3 s while their gate's process was down. 7 of 8 uploads hung.
 - **Cause:** The next ACK leapt, so a lookup made the entry anew, with no slack behind. The retransmission fitted no entry, and the gate could answer no lookup.
 - **Fix:** An entry that replaces one of the same gate's reaches back to where that one did, by up to 256 KiB.
-- **Test:** `tests/finds/balancer/test_leap_strands_an_upload.py`.
+- **Test:** `tests/finds/lookups/test_leap_strands_an_upload.py`.

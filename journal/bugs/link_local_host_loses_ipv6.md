@@ -5,4 +5,4 @@
 - **How it showed:** The backend never served the service's IPv6 address.
 - **Cause:** The gate named the link-local address as the source of the host's own calls. Linux refused that route, and the address came after it.
 - **Fix:** A link-local source is not named. Such a host serves the address, and cannot call its other ports.
-- **Test:** `tests/finds/gate/test_link_local_host_loses_ipv6.py`.
+- **Test:** `tests/finds/host/test_link_local_host_loses_ipv6.py`.

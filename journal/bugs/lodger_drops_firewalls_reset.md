@@ -5,4 +5,4 @@
 - **How it showed:** The host's firewall banned a connected phone with `reject with tcp reset`, and the phone hung.
 - **Cause:** That RST comes from no socket, and a connection that is open has no grave.
 - **Fix:** A RST also leaves if its connection is on the list of the living.
-- **Test:** `tests/finds/gate/test_lodger_drops_firewalls_reset.py`.
+- **Test:** `tests/finds/own_calls/test_lodger_drops_firewalls_reset.py`.

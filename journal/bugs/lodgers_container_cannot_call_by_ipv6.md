@@ -6,4 +6,4 @@
 - **Cause:** On a balancer's host the call is routed into `hover-in`, which has no global address. Masquerading then picks the called address as the source. `use_oif_addrs_only` on that device does not help.
 - **What helps:** A rule that names the source, as `snat to ADDRESS` does.
 - **Status:** Open, and no fix has been built.
-- **Test:** `tests/finds/clients/test_lodgers_container_cannot_call_by_ipv6.py`.
+- **Test:** `tests/finds/own_calls/test_lodgers_container_cannot_call_by_ipv6.py`.

@@ -4,4 +4,4 @@
 - **How it showed:** While a read token kept asking for a million blocks from eight addresses, `hover backend drain` gave up after 5 s.
 - **Cause:** All of a controller's answers are written by two threads, in order of arrival.
 - **Fix:** Answers to write tokens have two threads of their own, as their reads already had places of their own.
-- **Test:** `tests/finds/stress/test_long_lists_hold_up_changes.py`.
+- **Test:** `tests/finds/channel/test_long_lists_hold_up_changes.py`.

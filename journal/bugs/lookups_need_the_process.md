@@ -5,7 +5,7 @@
 - **How it showed:** A gate was killed, and its balancer was restarted. A client without timestamps then hung. With the gate's process up it went on.
 - **Cause:** Only the process answers lookups. It also joins fragments, raises a shrunk buffer, and keeps the programs ahead of another's filter.
 - **Fix:** The gate's programs answer such a lookup themselves.
-- **Tests:** `tests/finds/gate/test_lookups_need_the_process.py`, in which 1 of 1 and 20 of 20 connections hung without the fix, and `Recovered.ConnectionsWithAContestedIdGoOnWhileBothGatesProcessesAreDown`.
+- **Tests:** `tests/finds/lookups/test_lookups_need_the_process.py`, in which 1 of 1 and 20 of 20 connections hung without the fix, and `Recovered.ConnectionsWithAContestedIdGoOnWhileBothGatesProcessesAreDown`.
 - **Status:** Open for a lookup that must take a detour, and for the process's other jobs. `test_tcx_program_needs_the_process.py` is marked for one of those.
 
 ## The fix

@@ -6,5 +6,5 @@
 - **Cause:** A census brings back the claims of open connections, but those of earlier boots were only in the file.
 - **Fix:** A boot's first process copies the file into a BPF map, and binds that map to its programs. Later processes join the copy with whatever file they find, and hand it on for an hour.
 - **Cost:** Ten bytes of kernel memory for each claim in the file, until the first restart after that hour. A restart within the hour renews those claims, so they can last two hours.
-- **Test:** `tests/finds/record/test_lost_folder_stops_reboot_resets.py`. Before the fix 20 of 20 phones hung, in one run. After it none did, in three.
+- **Test:** `tests/finds/resets/test_lost_folder_stops_reboot_resets.py`. Before the fix 20 of 20 phones hung, in one run. After it none did, in three.
 - **What is left:** A folder that is lost in the reboot itself leaves nothing to copy.

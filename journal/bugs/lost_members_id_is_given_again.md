@@ -7,4 +7,4 @@
 - **Not built:** Taking no `add` until every balancer has been heard, since one dead balancer must not stop changes. An id drawn from the address, since every small fleet would then have tables for 16,384.
 - **Cost:** Ids have a gap after a power cut, as they have after deploys. A lost member that is added again by hand never gets its old id by luck, so its packets need lookups until it is next drained.
 - **Status:** Open if a store starts afresh and adds backends before it has any copy, if every balancer has an old disk, if over 512 additions were lost, or once all 16,384 ids have been used. Connections with a contested id then need lookups, which [silent gates' programs answer](lookups_need_the_process.md#the-fix).
-- **Test:** `tests/finds/control/test_lost_members_id_is_given_again.py`.
+- **Test:** `tests/finds/store/test_lost_members_id_is_given_again.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A gate that holds a later request about its own drain closes nothing. Services had no such rule.
 - **Fix:** The gate asks for no word while another copy that it holds has a later request about a closing service.
 - **Test:** `AGateThatKnowsOfAReprieveWhichTheStoreHasLostClosesNothing` in `tests/unit/control_word_test.cpp`.
-- **On the real programs:** `tests/finds/resets/test_lost_reprieve_closes_a_service.py` passes on 0.6.0 too, since the gate's copy reaches the store before its question is answered. Only the unit test loses that copy.
+- **On the real programs:** `tests/finds/drain/test_lost_reprieve_closes_a_service.py` passes on 0.6.0 too, since the gate's copy reaches the store before its question is answered. Only the unit test loses that copy.

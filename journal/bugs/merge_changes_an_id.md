@@ -7,4 +7,4 @@
 - **Fix:** A backend that a merge brings in keeps its id unless another backend has it, and a note gives way. If every listed balancer has been heard, the store's members keep theirs against a newer backup (`keep_ids`).
 - **What that left:** Two histories may have given one id to two backends, and one of them must change it. While a balancer is silent, only members that [were seen to accept](blind_restore_changes_ids.md) keep theirs against a newer backup.
 - **Second fix:** In format 2 [both gates keep the id](../records-and-their-join.md#one-id-for-two-gates), and lookups place its packets.
-- **Test:** `tests/finds/control/test_merge_changes_an_id.py` and `test_one_id_for_two_gates.py`.
+- **Test:** `tests/finds/store/test_merge_changes_an_id.py` and `test_one_id_for_two_gates.py`.

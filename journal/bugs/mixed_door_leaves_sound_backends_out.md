@@ -6,4 +6,4 @@
 - **Cause:** Each gate decides alone whether its door is one-way (`Outcomes::tick`), and then counts nobody as served. Near the threshold, chance puts some gates on each side. Those that count nobody fall behind the others, and their notes pass for hang-ups.
 - **Fix:** A connection that its server has answered always counts. Gates report the others apart, and a backend is behind only if it is so both with and without them. [Blaming a server](../blaming-a-server.md#ending-the-costs) has the options.
 - **Cost:** A balancer keeps its tallies twice. A one-way door's gate looks at the socket of each connection that lasts.
-- **Test:** `tests/finds/clients/test_mixed_door_leaves_sound_backends_out.py`.
+- **Test:** `tests/finds/health/test_mixed_door_leaves_sound_backends_out.py`.

@@ -5,4 +5,4 @@
 - **How it showed:** A phone missed an ACK while its socket was moved. It was still repeating that message 30 s later.
 - **Cause:** The gate lets a segment lag by at most what the socket has received, and a restored socket counts from zero.
 - **Fix:** A restored socket is judged as any long-lived one is.
-- **Test:** `tests/finds/gate/test_moved_socket_ignores_repeated_message.py`.
+- **Test:** `tests/finds/tcp/test_moved_socket_ignores_repeated_message.py`.

@@ -6,7 +6,7 @@
 - **Cause:** A census counted only the kernel's sockets.
 - **Fix:** It also counts each listed connection that has no socket, until a drain's deadline.
 - **Cost:** Each census reads the list of living connections once more, on its own thread. A copy of that loop took 1.5 to 2 s of CPU for two million connections, on a busy machine.
-- **Test:** `tests/finds/resets/test_moved_socket_loses_its_place.py`.
+- **Test:** `tests/finds/placement/test_moved_socket_loses_its_place.py`.
 
 The simulation also showed a silent new socket being opened twice, if it was moved while its handshake was still cached. Such
 an ACK is now dropped.

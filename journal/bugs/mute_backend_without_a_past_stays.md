@@ -5,4 +5,4 @@
 - **Cause:** Unfinished handshakes counted only against a door's own past, and only while SYNs came at the usual rate.
 - **Fix:** They also count once a balancer has found the backend behind for 2 s, with no more than a sixteenth of its pool. In five runs of 1,400 calls at 100 a second, 222 to 251 clients went unanswered.
 - **Cost:** An outsider who floods the service, and who finishes more handshakes than all its real clients on the other backends, can have that sixteenth left out, or one backend of a small pool.
-- **Test:** `tests/finds/balancer/test_mute_backend_without_a_past_stays.py`, `Laggards.OneIsLeftBehind...` and `Outcomes.ADoorThatIsLeftBehind...`.
+- **Test:** `tests/finds/health/test_mute_backend_without_a_past_stays.py`, `Laggards.OneIsLeftBehind...` and `Outcomes.ADoorThatIsLeftBehind...`.

@@ -7,4 +7,4 @@
   but its lookups go to the relay's control port (`Poller::send`).
 - **Fix:** A new process polls the data port first, so it does not detour. On a real detour, a repeated lookup [goes the way of the polls](../tagged-messages.md#one-choice-of-way).
 - **Cost:** While the port is shut each lookup waits 35 ms for its repeat, and a balancer makes at most 2,000 repeats a second.
-- **Test:** `tests/finds/balancer/test_muted_balancer_stays_after_restart.py`.
+- **Test:** `tests/finds/withdrawal/test_muted_balancer_stays_after_restart.py`.

@@ -6,4 +6,4 @@
 - **Cause:** TCP sees only `hover0`'s MTU. `Wiring::room` follows a route's own MTU, but not its device's. So TCP learns of that only from `refuse_as_too_big`, whose ICMP error passes the firewall as if it came from the phone.
 - **Fix:** `hover0`'s MTU follows that route's device too.
 - **Cost:** A narrower route to only some phones still needs the ICMP error.
-- **Test:** `tests/finds/gate/test_narrow_link_needs_icmp.py`.
+- **Test:** `tests/finds/paths/test_narrow_link_needs_icmp.py`.

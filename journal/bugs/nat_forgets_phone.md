@@ -17,7 +17,7 @@
   | The same, now that [wills](../wills.md) are that copy | Nothing in the packet says whose will to search, so each unknown ACK still costs 1,800 questions. A balancer's 20,000 a second would tell 11 phones, and 11 fakes would use them up |
 
 - **What helps:** Keepalives that are more frequent than the NAT's timeout, and a `TCP_USER_TIMEOUT` on the phone.
-- **Test:** `tests/finds/clients/test_nat_forgets_phone.py`, whose case without timestamps is marked, and `NewPort.*`.
+- **Test:** `tests/finds/tcp/test_nat_forgets_phone.py`, whose case without timestamps is marked, and `NewPort.*`.
 - **Status:** Open for those clients.
 
 ## Two runs

@@ -4,4 +4,4 @@
 - **How it showed:** No call of 20 connected.
 - **Cause:** Each frame's sender was taken for a router.
 - **Fix:** XDP [follows the host's routes](../following-routes.md).
-- **Test:** `tests/finds/networks/test_neighbour_gets_its_frames_back.py`.
+- **Test:** `tests/finds/host/test_neighbour_gets_its_frames_back.py`.

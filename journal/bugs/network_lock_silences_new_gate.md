@@ -6,4 +6,4 @@
 - **Fix:** The first set-up has a thread of its own, as the later ones had. Meanwhile the gate answers and invites no new clients. It reports no counts of arrivals until its own programs are in place.
 - **Options that lost:** Staying silent until the host is set up would satisfy the checker, and make every client that needs a lookup wait longer. Running the whole loop meanwhile would report the backend as blocked, since the old programs note the answers to health probes where the new process does not look.
 - **Cost:** Until the gate has opened its device it cannot reset an orphan. That client is now reset at its next try, where the request used to wait in the queue.
-- **Test:** `tests/finds/gate/test_network_lock_silences_new_gate.py`.
+- **Test:** `tests/finds/host/test_network_lock_silences_new_gate.py`.

@@ -6,4 +6,4 @@
 - **Fix:** At every third missed poll a balancer *knocks* (`src/packet/knock.hpp`), with a hash of the two addresses under the flow key. The programs can check that. They trust the sender and send the knock back, which also tells it that they are running.
 - **What lost:** Taking a stranger's packet that fits a socket would let any host on the fleet's network pass for a balancer. A pass in each label has room for only 32 bits.
 - **Cost:** Up to 100 datagrams a second from a balancer, so with thousands of gates down it takes many seconds to reach each. The programs of earlier builds do not answer.
-- **Test:** `tests/finds/gate/test_new_balancer_dead_gate.py`.
+- **Test:** `tests/finds/lookups/test_new_balancer_dead_gate.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Its first census began before it had a set, listed only the addresses in `fleet.toml`, and found the host empty.
 - **Fix:** An empty census counts only if it listed every address that the gate has once it has caught up.
 - **Rejected:** Counting only a census that began after that. A rebooted backend may take clients before it is confirmed, and its drain would then be held.
-- **Test:** `tests/finds/resets/test_new_gate_overlooks_a_second_service.py`.
+- **Test:** `tests/finds/drain/test_new_gate_overlooks_a_second_service.py`.

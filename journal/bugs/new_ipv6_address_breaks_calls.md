@@ -8,4 +8,4 @@
 - **A trap, found by reasoning about the kernel:** Where no such route exists, a request to remove one removes the plain route with that metric. So they have a metric of their own.
 - **Not built:** Dropping a SYN with the service's address as its source. The socket keeps that source, so the call would hang.
 - **Status:** Open on a kernel without `CONFIG_IPV6_SUBTREES`. Debian's have it.
-- **Test:** `tests/finds/gate/test_new_ipv6_address_breaks_calls.py`. Without the cover, 935 of 8,950 new calls reached the wrong pool on a busy machine.
+- **Test:** `tests/finds/own_calls/test_new_ipv6_address_breaks_calls.py`. Without the cover, 935 of 8,950 new calls reached the wrong pool on a busy machine.

@@ -10,4 +10,4 @@
 - **What failed:** A cookie needs no memory, but cannot be recognised once bytes have moved both numbers: with 256 bytes each way, one stranger in 256 would pass.
 - **What is left:** A phone is not told if its hash never reached the disk, its packet has no stamp, and no running balancer tracks it.
 - **Cost:** A small write for each batch of new connections. Up to 2,000 questions a second to peers, and none in a flood. Earlier releases drop the question.
-- **Test:** `tests/finds/record/test_new_phones_not_reset_after_reboot.py`, `Records.*` and `GateClaims.*`.
+- **Test:** `tests/finds/resets/test_new_phones_not_reset_after_reboot.py`, `Records.*` and `GateClaims.*`.

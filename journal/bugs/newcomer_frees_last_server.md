@@ -8,4 +8,4 @@
 - **Cost:** An `apply` that replaces all of a port's servers needs `--force`, or two steps.
 - **What that left:** A member that no controller has heard from yet still counts as serving, so that `add` and then `drain` works at once.
 - **Second fix:** If the rule depends on such a member, the controller polls it at once and rules again, for up to 1 s. After that it counts as silent. Waiting for every unheard member would have delayed each drain after the `add` of a dead host.
-- **Test:** `tests/finds/operator/test_newcomer_frees_last_server.py`.
+- **Test:** `tests/finds/changes/test_newcomer_frees_last_server.py`.

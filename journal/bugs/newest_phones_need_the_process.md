@@ -6,4 +6,4 @@
 - **Cause:** The programs opened those connections after the last poll. A balancer that had the gate's earlier claims never asked it.
 - **Fix:** A lookup that is overdue goes to every silent gate's programs, on the budget for long odds.
 - **What is left:** With many gates down at once, that budget may run out before the owner is asked.
-- **Test:** `tests/finds/gate/test_newest_phones_need_the_process.py`.
+- **Test:** `tests/finds/lookups/test_newest_phones_need_the_process.py`.

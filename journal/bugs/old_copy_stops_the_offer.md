@@ -4,5 +4,5 @@
 - **How it showed:** Flows moved away and back across an undrain, and 28 to 46 of 240 phones that were still dialling broke.
 - **Cause:** A memory of over 3.6 s sent the SYN straight to the table's choice.
 - **Fix:** After a change, the peers are asked first. We did not offer it to the former gates, since one whose replies are lost would then keep its clients for 8 s.
-- **Test:** `tests/finds/record/test_old_copy_stops_the_offer.py`.
+- **Test:** `tests/finds/placement/test_old_copy_stops_the_offer.py`.
 - **Cost:** Such a SYN waits for the peers' replies, or 0.1 s if one is down.

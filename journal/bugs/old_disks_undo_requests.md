@@ -7,4 +7,4 @@
 - **Fix:** `last_in_common` looks at every epoch since the store's last known loss, so the newest backup brings its drain back. The footing keeps the counter at which a doubt ended, and a request that finds things as it asks is dated if they are from before it.
 - **What failed:** That alone. In the model, a backup that changed nothing still lent the store its log, and the next backup then seemed to have seen the store's requests. So any backup from beyond the fork moves the store's dates.
 - **Cost:** After a power cut, the first such request for each backend or setting makes a version.
-- **Test:** `tests/finds/control/test_old_disks_undo_requests.py`, and `tests/unit/control_merge_test.cpp`.
+- **Test:** `tests/finds/store/test_old_disks_undo_requests.py`, and `tests/unit/control_merge_test.cpp`.

@@ -6,4 +6,4 @@
 - **Fix:** A gate that answers, but after 4 s has not taken the set that makes it active, gets the ailment `outdated`. Status, metrics, `--wait` and the guard of the last server all follow from that.
 - **What failed:** The first fix went by the gate's release, and missed the wrong key.
 - **What is left:** In those 4 s it still counts as serving. A 0.5.0 node that `--force` passed over goes on by its last set. Status shows its release, and a drain that it could defeat exits 1.
-- **Test:** `tests/finds/operator/test_old_gate_after_finish.py`.
+- **Test:** `tests/finds/upgrade/test_old_gate_after_finish.py`.

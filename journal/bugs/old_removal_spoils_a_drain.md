@@ -6,4 +6,4 @@
 - **Cause:** The end of a removal clears the drain, so `Merger::take` (`src/control/merge.cpp`) takes the backup's state though the store's drain has the later date. An `apply` turns `leaving` into `draining`, and `asks_for` (`src/control/dates.cpp`) counts that as a request for a drain.
 - **Fix:** Only `drain` dates a drain and not the place, so a former member whose drain has the later date comes back draining. An `apply` that only keeps a leaving backend in the set dates no drain.
 - **Cost:** That drain begins again, with the fleet's deadline.
-- **Test:** `tests/finds/control/test_old_removal_spoils_a_drain.py`, and the model in `tests/unit/control_merge_test.cpp`.
+- **Test:** `tests/finds/drain/test_old_removal_spoils_a_drain.py`, and the model in `tests/unit/control_merge_test.cpp`.

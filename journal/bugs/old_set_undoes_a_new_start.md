@@ -7,4 +7,4 @@
 - **Fix:** A founding leaves a note with a random number in the set. A set that lacks it is not the store's future, so the store's requests come last.
 - **What was turned down:** To hold that a store which has lost nothing has no future. Disks can go back without a sign, and the balancers' newer set must then win.
 - **Cost:** One id.
-- **Test:** `tests/finds/control/test_old_set_undoes_a_new_start.py`, and `tests/unit/control_merge_test.cpp`.
+- **Test:** `tests/finds/store/test_old_set_undoes_a_new_start.py`, and `tests/unit/control_merge_test.cpp`.

@@ -7,4 +7,4 @@
 - **Fix:** A backend's place in the set, its drain and its weight have a date each, and a request dates only those that it names or alters. The end of a removal dates none. A part that is older than its entry has a note (`src/control/parts.cpp`).
 - **What failed:** The notes were abandoned entries at first, like the others. An older controller would have listed them as gates that had not confirmed an `apply`, so they are removed ones.
 - **Cost:** Up to 4,096 entries in the set, and none before a loss of the store. Beyond that a backend has one date again.
-- **Test:** `tests/finds/control/test_one_date_per_backend.py`, and `tests/unit/control_merge_test.cpp`.
+- **Test:** `tests/finds/changes/test_one_date_per_backend.py`, and `tests/unit/control_merge_test.cpp`.

@@ -6,4 +6,4 @@
 - **Fix:** A door is also mute if SYNs come about as usual, and under half as many finish as usual. See [Blaming a server](../blaming-a-server.md).
 - **What is left:** In a flood, or at a door that has never served its clients, one finished handshake still hides the loss.
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_one_finished_handshake_hides_a_mute_backend.py`.
+- **Test:** `tests/finds/health/test_one_finished_handshake_hides_a_mute_backend.py`.

@@ -6,4 +6,4 @@
 - **Cause:** A join must give one of the two another id, and its phones hold stamps with the old one.
 - **Fix:** [The gate keeps its id](../records-and-their-join.md#one-id-for-two-gates) while it has connections, and balancers place its packets by lookup.
 - **What is left:** A balancer that starts while that gate's process is down does not learn of the kept id.
-- **Test:** `tests/finds/control/test_one_id_for_two_gates.py`, and `tests/unit/fleet_histories_test.cpp`.
+- **Test:** `tests/finds/store/test_one_id_for_two_gates.py`, and `tests/unit/fleet_histories_test.cpp`.

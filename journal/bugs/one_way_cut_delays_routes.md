@@ -5,7 +5,7 @@
 - **Cause:** The balancer hears no node, and withdraws. The router takes BIRD's withdrawal, but its acknowledgement is lost. The template `windhover_tracking_router` keeps the session, so the next announcement waits for TCP's next retransmission.
 - **Fix:** The balancer already looks at its host's BGP sockets. While one is repeating a segment, it sends the router a bare segment of that connection four times a second. That is out of the router's window, so TCP answers with an ACK of all that it has, and the first to arrive ends the backoff.
 - **Rejected, without a trial:** A short hold time, or aborting the socket. Either gives up the session, which is what makes this template the faster one after a cut of both ways.
-- **Test:** `tests/finds/networks/test_one_way_cut_delays_routes.py`.
+- **Test:** `tests/finds/withdrawal/test_one_way_cut_delays_routes.py`.
 - **Why it often passed:** If a keepalive goes unacknowledged first, TCP holds the withdrawal back, and the router never hears it. The newer tests send none.
 - **Cost:** That ACK echoes an old timestamp, so the session's timeout was 4.4 s just after a cut of 18 s. One run with keepalives, on a busy machine, was 4.7 s late. We did not trace it, and it may have been that timeout.
 - **What is left:** A router drops that segment if the session has a password, which only BIRD knows. The routes then wait as before, and that test is marked. The segment has a TTL of 255, for routers that check that. We could not bring such a session up on the test's hosts, so that is untested.

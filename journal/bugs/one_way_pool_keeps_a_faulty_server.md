@@ -5,4 +5,4 @@
 - **Cause:** Every ending without a word made a door one-way, however long the connection had lasted.
 - **Fix:** [Only brief connections do](common_hang_up_hides_a_faulty_server.md).
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_one_way_pool_keeps_a_faulty_server.py`.
+- **Test:** `tests/finds/health/test_one_way_pool_keeps_a_faulty_server.py`.

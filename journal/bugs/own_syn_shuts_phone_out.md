@@ -6,4 +6,4 @@
 - **Cause:** `end_remnant` (`src/packet/gate/tcp/judge.hpp`) ends the TIME_WAIT with a SYN, and the half-open socket that this leaves with a RST. Both pass the firewall. For a hung phone `ss` shows that half-open socket, which goes on sending its own SYN-ACK, and the firewall counts invalid packets. The rest is by reading: a first flight's segments take these steps on several cores at once, so one shows the real handshake while another's SYN makes the socket. Conntrack then follows the real numbers and drops every later RST, and the gate opens nothing until the half-open socket expires.
 - **Fix:** A core takes the turn to open before it touches a remnant, so one alone ends it. A half-open socket that survives a RST is sent its own SYN again, which brings conntrack back to it. That alone, tried first, left one hang in 7,000. See [who-makes-the-socket.md](../who-makes-the-socket.md).
 - **Cost:** A connection that meets a remnant gets no round trip from its handshake.
-- **Test:** `tests/finds/clients/test_own_syn_shuts_phone_out.py`.
+- **Test:** `tests/finds/handshake/test_own_syn_shuts_phone_out.py`.

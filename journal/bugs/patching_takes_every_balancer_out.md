@@ -6,4 +6,4 @@
 - **Cause:** `ready` said that a balancer could forward, not that a router sends to it. Only `hover doctor` asks BIRD.
 - **Fix:** Status calls a balancer not ready, and says why, while it has [no sign of a router](lost_balancer_yields_to_nobody.md) and others have. In an idle fleet with neither BGP nor BFD nobody has a sign, so there it cannot tell.
 - **What failed:** BFD as the sign. A router that runs BIRD keeps asking while BGP is down, and the balancer answers. So the balancer also looks for a TCP connection on port 179.
-- **Test:** `tests/finds/operator/test_patching_takes_every_balancer_out.py`.
+- **Test:** `tests/finds/cli/test_patching_takes_every_balancer_out.py`.

@@ -4,4 +4,4 @@
 - **How it showed:** 2 or 3 of 6 boots were served.
 - **Cause:** lwIP starts from the same port and first number, as in [same_isn_locked_out](same_isn_locked_out.md).
 - **Fix:** The same.
-- **Test:** `tests/finds/clients/test_phone_that_reboots.py`.
+- **Test:** `tests/finds/handshake/test_phone_that_reboots.py`.

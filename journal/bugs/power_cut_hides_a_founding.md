@@ -6,4 +6,4 @@
 - **Cause:** `later_since` (`src/control/footing.cpp`) gives nothing while a doubt lasts, unless the last epoch was blind, so it never looks at the founding's note. A change during the doubt opens an epoch and raises `own_since`, and the requests between the founding and the power cut are then not moved.
 - **Fix:** A store whose log shows no merge since its founding puts all its requests after a backup that lacks the founding's note and has no request in common, whatever doubt it is in (`Batch::is_from_before_founding`).
 - **Why not the note alone:** A store that has taken in another founding's dates would move those too, above a newer backup of that founding.
-- **Test:** `tests/finds/control/test_power_cut_hides_a_founding.py`, and the model in `tests/unit/control_merge_test.cpp`.
+- **Test:** `tests/finds/store/test_power_cut_hides_a_founding.py`, and the model in `tests/unit/control_merge_test.cpp`.

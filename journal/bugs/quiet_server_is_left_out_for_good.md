@@ -6,4 +6,4 @@
 - **Fix:** A connection that lasts is not served while the accept queue stands still, or at a door where hardly any has lasted lately. And only a balancer's word ends a trial. See [Blaming a server](../blaming-a-server.md).
 - **What is left:** If most of a pool stalls after accepting, for over 3 s or soon after its gates have started, a sound server can be left out for a spell. That was read, and not run.
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_quiet_server_is_left_out_for_good.py`.
+- **Test:** `tests/finds/health/test_quiet_server_is_left_out_for_good.py`.

@@ -6,4 +6,4 @@
 - **Fix:** It takes over first, and asks for traffic then. It waits for that at most 0.5 s, since a balancer that stays out for a lock costs more than a few SYNs that must come again.
 - **Options that lost:** An old program that stands down by itself would end what it is there for: forwarding while a router still sends to a balancer whose process is gone.
 - **Cost:** A restarted balancer returns two or three ticks later, and at worst 0.5 s.
-- **Test:** `tests/finds/balancer/test_ready_before_taking_over.py`. Without the fix, ready came first in 4 restarts of 4.
+- **Test:** `tests/finds/withdrawal/test_ready_before_taking_over.py`. Without the fix, ready came first in 4 restarts of 4.

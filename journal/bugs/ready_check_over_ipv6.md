@@ -4,5 +4,5 @@
 - **How it showed:** nginx answered `--ready-check http://[::1]:8080/ready` with 400.
 - **Cause:** The client sent `Host: ::1:8080`.
 - **Fix:** An IPv6 address goes in brackets, there and in error messages.
-- **Test:** `tests/finds/gate/test_ready_check_over_ipv6.py`.
+- **Test:** `tests/finds/health/test_ready_check_over_ipv6.py`.
 - **Cost:** None.

@@ -4,4 +4,4 @@
 - **How it showed:** With two controllers of three down, a small service's only backend would be left out after a reboot.
 - **Cause:** That fix could leave out a whole pool.
 - **Fix:** Such a pool only ranks below the others of its split.
-- **Test:** `tests/finds/balancer/test_rebooted_pool_gets_no_clients.py`.
+- **Test:** `tests/finds/placement/test_rebooted_pool_gets_no_clients.py`.

@@ -6,5 +6,5 @@
 - **Fix:** The template sends a keepalive every 3 s, which the rebooted router answers with a RST. Its hold time is the longest that BGP has, so the router's own decides.
 - **Considered:** Graceful restart at the router alone would need every router changed, and does nothing for one that only listens.
 - **Cost:** A cut that outlasts the router's hold time (240 s in BIRD) now ends the session, which then takes a second or two to return. After a long outage the keepalive waits for TCP's backoff, for up to 120 s.
-- **Test:** `tests/finds/networks/test_rebooted_router_gets_no_routes.py`.
+- **Test:** `tests/finds/withdrawal/test_rebooted_router_gets_no_routes.py`.
 - **Status:** Fixed.

@@ -6,4 +6,4 @@
 - **Cause:** The kernel makes its socket on the translated addresses, where the gate does not look. `take_probe_answer` (`src/bpf/gate/tcp/probe.hpp`) compares only the port of the half-open socket that answered.
 - **Fix:** Both addresses and both ports are compared, so the backend reads as diverted and gets no phones.
 - **Cost:** A backend that answers with the kernel's own cookies has no such socket to compare. Phones that came before the next probe are still reset.
-- **Test:** `tests/finds/gate/test_redirect_to_same_port_resets_phones.py`.
+- **Test:** `tests/finds/tcp/test_redirect_to_same_port_resets_phones.py`.

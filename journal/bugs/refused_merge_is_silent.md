@@ -6,4 +6,4 @@
 - **Cause:** `Batch::restore` (`src/control/batch.cpp`) ignores the rulings on the changes that it makes again. All kept members are one `add`, which `check_weights` refuses whole.
 - **Fix:** The [merge](../merging-histories.md) is no longer a list of requests, so no guard can refuse it. At first only `hover restore` was refused, which did nothing for a balancer's set.
 - **Cost:** The light backends may get less than their share, and `add`, `weight` and `apply` are refused until the weights fit.
-- **Test:** `tests/finds/control/test_refused_merge_is_silent.py`.
+- **Test:** `tests/finds/store/test_refused_merge_is_silent.py`.

@@ -6,4 +6,4 @@
 - **Fix:** The balancer drops such a copy. It reaches neither the dead gate nor a second backend, and after 4 s the table places it. The other ways by which a SYN is offered already pass over silent gates.
 - **Options that lost:** Placing the copy elsewhere brings the resets back. Excusing repeats in the check would have weakened H3, and for nothing: 2 s after their process has gone, a gate's programs answer no SYN. Our wrong guess was that two SYN-ACKs had been lost; the captures showed the reused port.
 - **Cost:** If a gate's answer is lost just as its process dies, the phone connects 4 s after its first SYN (7 s if it backs off from the first try), where it could after 1 s.
-- **Test:** `tests/finds/balancer/test_repeated_syn_follows_dead_gate.py`: 7 late SYNs without the fix. The unit test that demanded the old way is replaced by `ACopyOfASilentGatesSynWaitsOnlyIfItsProgramsRun`.
+- **Test:** `tests/finds/placement/test_repeated_syn_follows_dead_gate.py`: 7 late SYNs without the fix. The unit test that demanded the old way is replaced by `ACopyOfASilentGatesSynWaitsOnlyIfItsProgramsRun`.

@@ -5,4 +5,4 @@
 - **Cause:** Which answers waited for a gate's word to lapse was a list of operations, and `add_service` was not on it.
 - **Fix:** [One warrant](../warrants.md) says what a gate may close. An answer waits for each gate whose warrant the change narrows.
 - **Cost:** If any gate is silent, that `service add` takes 3 s.
-- **Tests:** `tests/finds/known/test_resets_go_on_after_removal_is_called_off.py`, and `CalledOff` in `tests/unit/control_word_test.cpp`.
+- **Tests:** `tests/finds/drain/test_resets_go_on_after_removal_is_called_off.py`, and `CalledOff` in `tests/unit/control_word_test.cpp`.

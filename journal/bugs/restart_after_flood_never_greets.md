@@ -5,4 +5,4 @@
 - **Cause:** The next process knew only the latest 2,048 SYNs.
 - **Fix:** Every handshake that is to be asked again has a seat in [a map that the next process takes over](../who-is-asked-again.md).
 - **Cost:** 3.8 MB by default.
-- **Test:** `tests/finds/record/test_restart_after_flood_never_greets.py`.
+- **Test:** `tests/finds/handshake/test_restart_after_flood_never_greets.py`.

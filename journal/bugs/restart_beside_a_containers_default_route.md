@@ -5,4 +5,4 @@
 - **How it showed:** Another table had a default route by a container. A restart of the gate reset 10 of 10 open calls.
 - **Cause:** The gate took the containers' bridge for an uplink.
 - **Fix:** It treats that device as both.
-- **Test:** `tests/finds/gate/test_restart_beside_a_containers_default_route.py`.
+- **Test:** `tests/finds/own_calls/test_restart_beside_a_containers_default_route.py`.

@@ -7,4 +7,4 @@
 - **Options that lost:** Counting every listed balancer. One that is listed ahead of its installation then fails every drain and removal of a dead backend, though it can hold no set.
 - **What that left:** It is forgotten if all controllers lose their disks, or are upgraded from 0.4.0, during the cut.
 - **Second fix:** A controller that fills an empty store from a balancer or a backup counts every listed balancer as having run. Before that, the test's new case let the drained backend take 26 of 60 phones. A balancer that is not listed, and that no surviving disk knows of, cannot be known.
-- **Test:** `tests/finds/record/test_restart_forgets_island.py`.
+- **Test:** `tests/finds/drain/test_restart_forgets_island.py`.

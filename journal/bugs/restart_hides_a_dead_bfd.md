@@ -7,4 +7,4 @@
 - **Considered:** A note on disk would miss a new host whose BFD never came up, and would outlast a router's giving BFD up.
 - **Cost:** One more message to 16 peers a greeting. Where only some balancers' routers use BFD, the others read as ready only while packets come.
 - **What is left:** A balancer that has heard no peer with BFD still goes by BGP alone.
-- **Test:** `tests/finds/balancer/test_restart_hides_a_dead_bfd.py`, and `BgpAlone.*`.
+- **Test:** `tests/finds/withdrawal/test_restart_hides_a_dead_bfd.py`, and `BgpAlone.*`.

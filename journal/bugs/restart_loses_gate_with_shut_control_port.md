@@ -7,4 +7,4 @@
   A new process polls a data port only after a `Checkup`, which a sound gate sends only for a poll on its control port. So it detours for good, with no cut at all.
 - **Fix:** A relay passes a lookup to the port to which it passes polls.
 - **Second fix:** The new process still kept its detour. Once every balancer had restarted, the gate read as silent, and 36 of 100 phones hung. Now a balancer [polls the data port first](../tagged-messages.md).
-- **Test:** `tests/finds/balancer/test_restart_loses_gate_with_shut_control_port.py`.
+- **Test:** `tests/finds/lookups/test_restart_loses_gate_with_shut_control_port.py`.

@@ -4,5 +4,5 @@
 - **How it showed:** With a restart every 20 minutes, 243 claims were held 100 minutes after their connections had gone.
 - **Cause:** The file held only hashes.
 - **Fix:** It holds each claim's seconds left, and is written each minute while any is running down. 0.4.0's file is still read.
-- **Test:** `tests/finds/stress/test_restarts_keep_claims.py`.
+- **Test:** `tests/finds/claims/test_restarts_keep_claims.py`.
 - **Cost:** Two bytes a claim. A restart can add a minute. 0.4.0 ignores the new file, and so resets fewer phones after a reboot.

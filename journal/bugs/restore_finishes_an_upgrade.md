@@ -7,4 +7,4 @@
 - **Fix:** An empty store takes a backup in format 1 only if `hover upgrade finish` would pass, with at least one balancer heard. Otherwise it answers 503, and says to start a balancer or use `--bootstrap`. The test demanded that the first restore succeed; it now accepts that refusal, and its last check is unchanged.
 - **Not built:** Going back to format 1 on the backup's word. If the fleet had finished its upgrade since, changes made before a balancer returned would be dated by counters, and lose to older ones.
 - **Cost:** That refusal. `--bootstrap` still founds a fleet in format 2 if no node shows format 1, so the manual says to start a balancer first.
-- **Test:** `tests/finds/control/test_restore_finishes_an_upgrade.py`.
+- **Test:** `tests/finds/upgrade/test_restore_finishes_an_upgrade.py`.

@@ -4,4 +4,4 @@
 - **How it showed:** After 2 s of 503, the request still said that it had waited a few milliseconds. A deadline could so be 5 s late.
 - **Cause:** The body was written once, for every attempt.
 - **Fix:** Each attempt composes its own.
-- **Test:** `tests/finds/operator/test_retry_makes_deadline_late.py`.
+- **Test:** `tests/finds/drain/test_retry_makes_deadline_late.py`.

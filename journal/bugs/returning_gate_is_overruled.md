@@ -8,4 +8,4 @@
 - **What failed:** A gate whose entry a new epoch altered kept its former set, and offered it to the controllers for a minute. They merged it if it dated a request for that gate later than the store did (1c4edd7, 150 lines). That passed this test 5 times of 5.
   Within ten minutes a model tester showed it [draining another backend again and resetting its phones](offered_set_revives_a_drain.md), which is worse than a lost drain, and [passing over a second gate](second_offer_is_passed_over.md). It was taken out.
   To merge only the gate's own entry would cure the first, and was not tried. It would still start a drain that nobody then asks for, if the undrain was lost everywhere.
-- **Test:** `tests/finds/control/test_returning_gate_is_overruled.py`.
+- **Test:** `tests/finds/store/test_returning_gate_is_overruled.py`.

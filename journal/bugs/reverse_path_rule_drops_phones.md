@@ -8,5 +8,5 @@
 - **What failed:** The same rule for IPv4 broke path MTU discovery, in every run. There Linux files a path's MTU under the route that it finds with no ports, so that question and the firewall's look alike.
 - **What lost:** The rule accepts any next hop of a route, and a resilient group with one bucket can name the fleet's device without using it. In a bare namespace such a route chose the first device, and the second once that was down. It was not built: every IPv4 reply would hang on next-hop objects, which a network manager may remove as foreign.
 - **Cost:** The host reads the ports of each IPv6 packet that it routes.
-- **Test:** `tests/finds/clients/test_reverse_path_rule_drops_phones.py`.
+- **Test:** `tests/finds/host/test_reverse_path_rule_drops_phones.py`.
 - **Fix for IPv4:** [A decoy route](../reverse-path.md) that only the firewall's question sees.

@@ -4,4 +4,4 @@
 - **How it showed:** Before `upgrade finish`, a token for one service forced out every backend and replaced the fleet's address.
 - **Cause:** `Batch::add` never read the token's service.
 - **Fix:** Format 1 has no services, so such a token gets 403 for every change.
-- **Test:** `tests/finds/operator/test_scoped_token_is_unlimited_in_format_1.py`.
+- **Test:** `tests/finds/upgrade/test_scoped_token_is_unlimited_in_format_1.py`.

@@ -6,4 +6,4 @@
 - **Cause:** `hover backup` replaces its file with whatever the store holds, and a store that `--bootstrap` has just founded holds nothing. A scheduled backup at that moment would do the same.
 - **Fix:** The command refuses to replace a backup of the same fleet that has a later version.
 - **Cost:** A fleet that is founded afresh on purpose, with its old keys, must move its old backup away.
-- **Test:** `tests/finds/operator/test_second_backup_erases_the_first.py`.
+- **Test:** `tests/finds/store/test_second_backup_erases_the_first.py`.

@@ -5,4 +5,4 @@
 - **How it showed:** Two weights were lost with the store. The recovery heard both balancers, and then one went down. The two gates returned in turn, and only the first one's weight came back.
 - **Cause:** The first merge opens an epoch while a balancer is silent, which sets `blind_since`. `Batch::has_lost_request` then passes over every offer, though the recovery had heard that balancer.
 - **Fix:** That offer [was taken out](offered_set_revives_a_drain.md). In format 2 [each node offers its copy](../records-and-their-join.md#offers) until the store covers it, and no state of the store bars an offer.
-- **Test:** `tests/finds/control/test_second_offer_is_passed_over.py`.
+- **Test:** `tests/finds/store/test_second_offer_is_passed_over.py`.

@@ -6,5 +6,5 @@
 - **Fix:** The seals file lists the last three periods that earlier boots used, whichever boots those were. So three quick reboots forget nothing, and a stranger that every gate has denied still passes for 5 seals in 1,024, beside the 14 bits of the id.
 - **What lost:** Three periods for each of two boots made that 8 in 1,024, and no such chance may get worse.
 - **Cost:** 0.5.0 spent one of its three on the period after the file's. So a handshake is now forgotten if it began between the start of a 35-minute period and the file's write, and the host crashed before that write.
-- **Test:** `tests/finds/record/test_second_reboot_forgets_handshake.py`.
+- **Test:** `tests/finds/handshake/test_second_reboot_forgets_handshake.py`.
 - **Status:** Fixed.

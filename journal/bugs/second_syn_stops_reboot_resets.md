@@ -4,4 +4,4 @@
 - **How it showed:** 20 of 20 phones without stamps were not reset, for 35 minutes.
 - **Cause:** The loser had an entry for the flow, and so called every segment of it a possible handshake.
 - **Fix:** That now takes the very cookie, which [the cache](../one-entry-one-handshake.md) holds.
-- **Test:** `tests/finds/record/test_second_syn_stops_reboot_resets.py`.
+- **Test:** `tests/finds/resets/test_second_syn_stops_reboot_resets.py`.

@@ -6,4 +6,4 @@
 - **Cause:** One table held the latest 8,192 such calls, closed or not.
 - **Fix:** Calls that are opening or closing have a table of their own.
 - **Cost:** About 1 MB.
-- **Test:** `tests/finds/gate/test_short_calls_deafen_a_translated_call.py`. Without the fix it failed 3 runs of 5.
+- **Test:** `tests/finds/own_calls/test_short_calls_deafen_a_translated_call.py`. Without the fix it failed 3 runs of 5.

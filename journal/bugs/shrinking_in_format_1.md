@@ -6,4 +6,4 @@
 - **Cause:** `EtcdMember` has nothing like `Leavers`. A proven disk resumes with etcd's old members, whatever `fleet.toml` lists. Any other disk founds alone, since `all_heard` counts only the new list.
 - **Fix:** The one that stays first joins the old cluster, as a learner if need be, and then removes the unlisted members from etcd before it serves. So the leavers need no new code, and Raft hands over every change. It knows of them from the list that it last served under, or from their greetings. Until it has joined them it founds nothing, unless it is given `--bootstrap`. Refusing a shorter list would have broken the manual's steps.
 - **Cost:** If the leavers could have a quorum and have none, put the old list back until they do, or give them up. A founding in format 1 comes no sooner than 1 s after a start.
-- **Test:** `tests/finds/control/test_shrinking_in_format_1.py`.
+- **Test:** `tests/finds/upgrade/test_shrinking_in_format_1.py`.

@@ -5,7 +5,7 @@
 - **How it showed:** A backend had a firewall, and its server set `SO_RCVBUF` to 1,024 after `accept`. Of 160 phones without timestamps that uploaded 80 kB, 31 met the test's timeout of 30 s. None of 160 with timestamps did, nor any of 160 callers that passed no gate.
 - **Cause:** The host drops most of the first flight, and then offers under 1 KiB at a time. The splice makes that 2 KiB, so the second segment of a window starts beyond the host's, and is lost. A phone without timestamps times no round trip by a repeated segment (`tcp_ack_update_rtt`), so its timeout doubles until the whole flight is through. One capture shows waits of 0.2, 0.4, 1.6, 3.3, 6.7, 13.3 and 26.4 s within a flight of 17 kB.
 - **Fix:** When such a socket loses a segment, the gate's process gives every spliced socket that was shrunk below 16 KiB a buffer of 32 KiB (`src/daemon/gate/host/buffer_floor.hpp`). It uses a BPF iterator, since a filter may not set a socket's options.
-- **Test:** `tests/finds/clients/test_shrunk_buffer_backs_off.py`, and three `GateSplice` cases.
+- **Test:** `tests/finds/tcp/test_shrunk_buffer_backs_off.py`, and three `GateSplice` cases.
 - **Cost:** The server's choice is overruled, though a buffer takes memory only for what is unread. A pass visits every socket of the host, so passes get a tenth of a core at most; none was timed on a dense host. While the gate's process is down, the stall can still happen.
 
 Each row is one run of a lab on two cores. The first four shared one, and the phone's port chose among them.

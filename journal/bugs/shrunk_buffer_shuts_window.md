@@ -8,4 +8,4 @@
 - **What failed:** One unit ended the hang, but left 5 kB a second. Two units for every small buffer made 200 kB take 8 s or more, and not 0.4 s, where the listener's buffer was 1,024 or 2,048.
 - **Cost:** Uploads to buffers of a few KiB are still slower than with no gate: 200 kB took 0.3 to 3 s, and at times over 8 s with 3,000, against 0.3 s at most. The cure is to announce the host's own window scale, for which a cookie has no bits.
 - **Later:** Phones without timestamps could [still stall](shrunk_buffer_backs_off.md), so such a buffer is now enlarged.
-- **Test:** `tests/finds/clients/test_shrunk_buffer_shuts_window.py`.
+- **Test:** `tests/finds/tcp/test_shrunk_buffer_shuts_window.py`.

@@ -6,4 +6,4 @@
 - **Cause:** Polls and lookups fall back to the gate's data port. The `Orphan` message, which makes the gate send the reset, went only to the control port (`Poller::tell`, `Balancer::relay_port`).
 - **Fix:** [One function](../tagged-messages.md#one-choice-of-way) picks the way of every message, and sends an orphan where polls have arrived.
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_shut_control_port_stops_resets.py`.
+- **Test:** `tests/finds/resets/test_shut_control_port_stops_resets.py`.

@@ -6,4 +6,4 @@
 - **Cause:** Each kept its place for the five minutes that a move may take.
 - **Fix:** A socket that is away counts for 15 s from the census that first misses it, and another census then follows.
 - **Cost:** Such a place is freed 15 s later than in 0.6.0, and a move that takes longer can still exceed a cap. A gate sees the same in both stories until the socket is restored, so it can only choose how long to wait.
-- **Test:** `tests/finds/gate/test_silent_drops_fill_the_cap.py`.
+- **Test:** `tests/finds/placement/test_silent_drops_fill_the_cap.py`.

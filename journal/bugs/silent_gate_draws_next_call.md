@@ -5,4 +5,4 @@
 - **Cause:** `find_tracked` did not compare the ACK number if the entry's gate was silent, and the sequence number may be four steps of 64 KiB away. With unrelated first numbers that is one reuse in 7,300. It may be the stray of [seed 9209](../record-checks.md), whose files were not kept.
 - **Fix:** The ACK number must be within 16 MiB of the entry's, which makes it 128 times rarer. The entry follows each leap, so a long download does not outrun it.
 - **Cost:** While a gate's process is down, a connection without stamps waits for it if its ACK moves further than that between two packets at one balancer.
-- **Test:** `tests/finds/record/test_silent_gate_draws_next_call.py`.
+- **Test:** `tests/finds/lookups/test_silent_gate_draws_next_call.py`.

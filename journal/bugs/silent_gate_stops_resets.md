@@ -16,5 +16,5 @@
   A phone that has spoken since fits only within a window, which is the chance that the second row was taken out for.
 - **Why it was left:** Without such proof, the packet is the same whether the silent gate holds the 5-tuple's next connection or not. The wait ends when that gate answers or is removed. A wrong reset is for good.
 - **Fix:** The backend's [heirs](../wills.md) hold its connections' numbers, and need no other gate's answer.
-- **Test:** `tests/finds/record/test_silent_gate_stops_resets.py`.
+- **Test:** `tests/finds/resets/test_silent_gate_stops_resets.py`.
 - **Status:** Fixed.

@@ -8,4 +8,4 @@
 - **The chance:** A silent gate's own timestamps never name another gate, whatever the phone's port and first number. One that a middlebox rewrites, or a 0.3.0 gate's, names a given gate once in 2^24, by calculation.
   That gate must also claim the 5-tuple, and the balancer lack the silent gate's claim.
 - **Cost:** None in messages.
-- **Test:** `tests/finds/record/test_silent_gate_stops_stamped_resets.py`, and `Records.*`. `Resets.SilenceOfAnotherMemberProvesNothing` had asserted the bug, and now has the silent member hold the 5-tuple's next connection.
+- **Test:** `tests/finds/resets/test_silent_gate_stops_stamped_resets.py`, and `Records.*`. `Resets.SilenceOfAnotherMemberProvesNothing` had asserted the bug, and now has the silent member hold the 5-tuple's next connection.

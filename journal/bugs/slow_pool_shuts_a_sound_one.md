@@ -5,4 +5,4 @@
 - **Cause:** A connection that lasts counts as served, and a pool slows down as one.
 - **Fix:** Only a pool whose servers reply can put another behind. Each gate learns that from one lasting connection in each 0.1 s.
 - **Cost:** That look at a socket. A faulty canary of a service that never replies stays in, as on 0.6.0.
-- **Test:** `tests/finds/balancer/test_slow_pool_shuts_a_sound_one.py`.
+- **Test:** `tests/finds/health/test_slow_pool_shuts_a_sound_one.py`.

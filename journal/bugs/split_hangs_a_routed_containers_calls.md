@@ -5,4 +5,4 @@
 - **How it showed:** 30 of 557 connected calls hung over five splits.
 - **Cause:** Balancers follow a split before the host's doors cease to be far. So a call could go to the fleet and land on its own host, where its later segments [went round the gate](undrain_hangs_a_routed_containers_calls.md).
 - **Fix:** A gate bounces the SYN of a call that it has itself sent to the fleet. Another backend takes it, or its repeat stays at home.
-- **Test:** `tests/finds/gate/test_split_hangs_a_routed_containers_calls.py`.
+- **Test:** `tests/finds/own_calls/test_split_hangs_a_routed_containers_calls.py`.

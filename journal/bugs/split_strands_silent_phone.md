@@ -5,4 +5,4 @@
 - **How it showed:** 12 of 12 phones got no answer when they spoke 350 s after a split.
 - **Cause:** As in [address_leaves_under_open_connections](address_leaves_under_open_connections.md).
 - **Fix:** The same.
-- **Test:** `tests/finds/record/test_split_strands_silent_phone.py`.
+- **Test:** `tests/finds/handshake/test_split_strands_silent_phone.py`.

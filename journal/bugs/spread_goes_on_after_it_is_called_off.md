@@ -5,4 +5,4 @@
 - **Cause:** The notary knew that a shorter spread allows less. The code that holds answers back looked only at the drain's id.
 - **Fix:** Both go by [one warrant](../warrants.md).
 - **Same mistake:** A `restore` that ended a drain did not wait either.
-- **Tests:** `tests/finds/resets/test_spread_goes_on_after_it_is_called_off.py`, and `CalledOff` in `tests/unit/control_word_test.cpp`.
+- **Tests:** `tests/finds/drain/test_spread_goes_on_after_it_is_called_off.py`, and `CalledOff` in `tests/unit/control_word_test.cpp`.

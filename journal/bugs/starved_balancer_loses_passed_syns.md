@@ -4,5 +4,5 @@
 - **How it showed:** Under `--balance connections`, with 1% of a core, about 1,200 of 6,000 clients got no answer in 10 s.
 - **Cause:** XDP invited gates to pass SYNs on, and only the starved threads take bounces.
 - **Fix:** A starved balancer invites none.
-- **Test:** `tests/finds/balancer/test_starved_balancer_loses_passed_syns.py`.
+- **Test:** `tests/finds/placement/test_starved_balancer_loses_passed_syns.py`.
 - **Cost:** Only the weights steer its SYNs meanwhile. A full gate still bounces.

@@ -4,5 +4,5 @@
 - **How it showed:** The runbook waits for `READY yes`, which only the balancers' table had.
 - **Cause:** The column was missing.
 - **Fix:** It is there.
-- **Test:** `tests/finds/operator/test_status_lacks_ready_column.py`.
+- **Test:** `tests/finds/cli/test_status_lacks_ready_column.py`.
 - **Cost:** Nothing.

@@ -5,4 +5,4 @@
 - **Cause:** `answer_syn` hands a SYN to the open socket, for its challenge. If a RST ends that socket on another core meanwhile, conntrack begins a new entry for the SYN, and nothing answers it. A splice whose first number is lower does not replace that entry, so its last ACK is invalid at every try. The race is a natural one: Linux repeats its SYN about 10 ms after it answers the challenge, and that RST waits for a lookup.
 - **Fix:** On a host with netfilter hooks the gate sends the challenge itself (`challenge_syn`), so a firewall sees no SYN for an open socket, unless that [outlives the challenge](forgotten_socket_shuts_port.md).
 - **Cost:** That challenge has no timestamp, and is counted among the gate's answers.
-- **Test:** `tests/finds/record/test_syn_beside_reset_misleads_firewall.py`.
+- **Test:** `tests/finds/handshake/test_syn_beside_reset_misleads_firewall.py`.

@@ -5,4 +5,4 @@
 - **Cause:** `offer_syn` passed over a silent gate, which might not bounce the offer. So another backend answered the copy with its own cookie, and the NAT followed that number.
 - **Fix:** A copy goes to no other gate while the silent one's programs [answer knocks](new_balancer_dead_gate.md). It was first sent to that gate, and [is now dropped](repeated_syn_follows_dead_gate.md). Doing so for every silent gate would have kept a crashed backend's new phones waiting 3 s longer.
 - **Cost:** If the gate's answer is lost, the phone waits until 4 s after its first SYN.
-- **Test:** `tests/finds/clients/test_syn_copy_while_gate_is_down.py`. The list's other cases have none.
+- **Test:** `tests/finds/placement/test_syn_copy_while_gate_is_down.py`. The list's other cases have none.

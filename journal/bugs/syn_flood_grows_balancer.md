@@ -6,4 +6,4 @@
 - **Fix:** A bucket keeps up to eight bytes where its pointer was, which is two gates' whole-bucket claims. The same flood now adds 8 KB.
 - **What is left:** A bucket that a third gate claims is allocated as before, so a flood across several changes of the table can still cost some megabytes, once. In a large fleet every bucket is allocated already.
 - **Cost:** A branch for each read of a bucket.
-- **Test:** `tests/finds/stress/test_syn_flood_grows_balancer.py`.
+- **Test:** `tests/finds/floods/test_syn_flood_grows_balancer.py`.

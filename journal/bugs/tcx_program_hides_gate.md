@@ -7,4 +7,4 @@
 - **Fix:** When a phone's packet reaches the process and not the filter, the gate looks again, at most every 5 s, and puts its program before any other tcx program.
 - **Options that lost:** Asking the kernel twice a second takes its network lock on every backend, all day. Always going first would take packets from a firewall that leaves the verdict to the filters.
 - **What is left:** The attachment ends with the process. A tunnelled packet that comes in fragments also counts as missed.
-- **Test:** `tests/finds/gate/test_tcx_program_hides_gate.py`.
+- **Test:** `tests/finds/host/test_tcx_program_hides_gate.py`.

@@ -5,4 +5,4 @@
 - **Cause:** The gate looked for such programs only after a miss on the fleet's device.
 - **Fix:** Each place has [evidence of its own](../gate-wiring.md#programs-that-hide-the-filters).
 - **Cost:** The gate goes first only while its process runs, as the manual says.
-- **Test:** `tests/finds/gate/test_tcx_program_on_own_device.py`.
+- **Test:** `tests/finds/host/test_tcx_program_on_own_device.py`.

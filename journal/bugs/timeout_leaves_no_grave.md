@@ -6,4 +6,4 @@
 - **Fix:** A socket that has a user timeout gets its grave from the first retransmission, and from any probe of a shut window. Other sockets do not, or every ordinary loss would push a grave out.
   For stamped phones [a silent gate](silent_gate_stops_stamped_resets.md) no longer stops the slower proof either.
 - **Cost:** One more field is read for each packet.
-- **Test:** `tests/finds/clients/test_timeout_leaves_no_grave.py`.
+- **Test:** `tests/finds/tcp/test_timeout_leaves_no_grave.py`.

@@ -4,5 +4,5 @@
 - **How it showed:** On a fabric that lost packets over 1,280 bytes, a server still repeated 1,460 bytes after 20 ICMPv6 errors.
 - **Cause:** Only segments were made to fit, and such an error is 1,280 bytes before the tunnel.
 - **Fix:** The balancer checks the error, and cuts what it quotes short.
-- **Test:** `tests/finds/balancer/test_too_big_is_lost_where_segments_are_split.py`.
+- **Test:** `tests/finds/paths/test_too_big_is_lost_where_segments_are_split.py`.
 - **Cost:** None.

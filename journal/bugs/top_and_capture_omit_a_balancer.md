@@ -5,4 +5,4 @@
 - **Cause:** They asked only the balancers that were up, and named only those that had been asked.
 - **Fix:** They ask every balancer that the controller knows of.
 - **Cost:** While one is down, each waits about 0.5 s for it.
-- **Test:** `tests/finds/operator/test_top_and_capture_omit_a_balancer.py`.
+- **Test:** `tests/finds/cli/test_top_and_capture_omit_a_balancer.py`.

@@ -4,4 +4,4 @@
 - **How it showed:** The threads carried everything.
 - **Cause:** XDP was tried only on the device with the address.
 - **Fix:** It runs on every uplink.
-- **Test:** `tests/finds/networks/test_two_uplinks_get_no_xdp.py`.
+- **Test:** `tests/finds/host/test_two_uplinks_get_no_xdp.py`.

@@ -8,4 +8,4 @@
 - **A wrong turn:** Comparing dates, and not entries, took a balancer's guess at the date of stamps for such a request.
 - **What that left:** The proof is gone if the lost history changed the same entries again, and a second doubt that ends before the restore hides the requests before it from a balancer's set.
 - **Second fix:** In format 2 the undrain has [a later date](../dated-requests.md), which nothing rewrites, so no proof is needed. The test now has the second reboot before the balancer's return.
-- **Test:** `tests/finds/control/test_undrain_after_old_disks.py`.
+- **Test:** `tests/finds/store/test_undrain_after_old_disks.py`.

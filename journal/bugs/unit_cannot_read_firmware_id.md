@@ -5,4 +5,4 @@
 - **Cause:** Only root may read `product_uuid`, and the gate took the failure for an empty id.
 - **Fix:** A gate that cannot read an id that exists logs that, and names its machine at random, so that no later boot matches. The package's `tmpfiles.d` file lets the group `windhover` read the id. That line was not run on real firmware.
 - **Cost:** With a unit of your own that cannot read the id, heirs reset nobody after a reboot. Nor do they after the first reboot if the gate is upgraded by that reboot, since the machine's name changes.
-- **Test:** `tests/finds/clients/test_unit_cannot_read_firmware_id.py`.
+- **Test:** `tests/finds/host/test_unit_cannot_read_firmware_id.py`.

@@ -5,4 +5,4 @@
 - **Cause:** Only the new gates counted one-way messages as served.
 - **Fix:** [None does now](half_close_hides_a_hang_up.md).
 - **Cost:** None.
-- **Test:** `tests/finds/balancer/test_upgrade_leaves_quiet_servers_out.py`.
+- **Test:** `tests/finds/upgrade/test_upgrade_leaves_quiet_servers_out.py`.

@@ -5,4 +5,4 @@
 - **Cause:** A gate with no doors finds no fault, and that counted as serving.
 - **Fix:** Such a backend is `spare`, and never `serving`. The wait fails at once, and says to give the pool 0%.
 - **Cost:** A script that waits for a spare backend must name its pool first.
-- **Test:** `tests/finds/operator/test_wait_passes_a_dead_server_in_an_idle_pool.py`.
+- **Test:** `tests/finds/cli/test_wait_passes_a_dead_server_in_an_idle_pool.py`.

@@ -6,4 +6,4 @@
 - **Fix:** Balancers send the controllers the bitmap of gates in reach that they already send their peers. `serving` needs a balancer's yes from the last second of the trial. After 2 s of nothing but no, while the controller hears the gate, it ails with `cut_off`.
 - **Options that lost:** A list of silent gates in the report. It is capped at 200, and no complaint yet is no evidence: a slow balancer would have let the wait pass.
 - **Cost:** One datagram a second from each balancer to each controller. While a balancer of an earlier release is up, reach is not judged.
-- **Test:** `tests/finds/operator/test_wait_passes_unreachable_backend.py`.
+- **Test:** `tests/finds/cli/test_wait_passes_unreachable_backend.py`.

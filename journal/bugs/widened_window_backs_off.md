@@ -10,4 +10,4 @@
 - **Cost:** A window that holds one segment is still rounded up, so phones repeated up to 37 segments in an upload, against 15 with no gate.
 - **The kernel's part:** Linux 6.12 takes a segment that ends beyond its window. Later kernels drop it unless the receive queue is empty (`tcp_sequence`), and 7.3 still does: the first half of those uploads drew 1,031 such drops.
   For a time Linux also refused a segment that would overfill the buffer, and later gave that up (`tcp_can_ingest`). That was read in its patches; no kernel between 6.12 and 7.3 was at hand to run.
-- **Test:** `tests/finds/clients/test_widened_window_backs_off.py`.
+- **Test:** `tests/finds/tcp/test_widened_window_backs_off.py`.

@@ -4,4 +4,4 @@
 - **How it showed:** No phone of 10 connected.
 - **Cause:** The card strips the tag before XDP sees the frame.
 - **Fix:** XDP [follows the host's routes](../following-routes.md).
-- **Test:** `tests/finds/networks/test_xdp_drops_vlan_tag.py`.
+- **Test:** `tests/finds/host/test_xdp_drops_vlan_tag.py`.

@@ -1,6 +1,6 @@
 """pytest, with all its tests in one queue for the machine's cores. It takes pytest's own arguments.
 
-    python3 tests/runner tests/finds/gate -k drain
+    python3 tests/runner tests/finds/host -k drain
 """
 
 import sys

@@ -10,7 +10,7 @@ from pathlib import Path
 from balancer_kit import TRIGGER, balancer_metric, own_fleet  # noqa: F401
 from conftest import eventually
 
-sys.path.append(str(Path(__file__).parent))
+sys.path.append(str(Path(__file__).parents[1] / "record"))
 from answers_check import Phones  # noqa: E402
 
 

@@ -8,7 +8,7 @@ from balancer_kit import wired
 from calls_kit import TRIGGER
 from known import known_issue
 
-from .answers_check import ROUND_TRIP_S, Phones
+from ..record.answers_check import ROUND_TRIP_S, Phones
 
 
 @known_issue("Handshakes")
