@@ -3,13 +3,14 @@
 #   make            build/bin/hover and build/bin/hover-lab
 #   make demo       a small fleet that keeps real connections through a deploy and a crash (runs it by sudo)
 #   make package    build/windhover_VERSION_ARCH.deb
-#   make test       unit tests, the simulation and the system tests
+#   make test       unit tests, the simulation, `make kernels` and the short system tests: five minutes on 32 cores
+#   make test-all   those and all the long ones
 #   make lint       layout, licence marks, formatting, clang-tidy, flake8, mypy and shellcheck
 #   make sanitize   unit tests, the simulation and the fuzzers under ASan and UBSan
 #   make kernels    loads the BPF programs on Debian's own kernels, under emulation
 #   make format     rewrites the C++ as `make lint` wants it
 #
-# `make test ALSO='lint sanitize kernels'` puts those checks in the tests' own queue. PYTEST_ADDOPTS passes options.
+# `make test-all ALSO='lint sanitize'` puts those checks in the tests' own queue. PYTEST_ADDOPTS passes options.
 
 # One compiler a core, as far as there is 1.5 GiB for each.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { fit = int($$2 / 1500000) + 1; print fit < cores ? fit : cores }' /proc/meminfo)
@@ -17,8 +18,11 @@ JOBS ?= $(shell awk -v cores=$$(nproc) '/MemTotal/ { fit = int($$2 / 1500000) + 
 PYTHON := /usr/bin/python3
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo)
 CHECKS := lint sanitize kernels
+TESTS := $(PYTHON) tests/runner --timeline build/timeline.txt tests \
+  -o 'python_files=test_*.py $(patsubst %,tests/checks/%.py,kernels $(ALSO))'
 
-.PHONY: all demo package test $(CHECKS) format clean root recent-kernel configure prepare-test $(CHECKS:%=prepare-%)
+.PHONY: all demo package test test-all $(CHECKS) format clean
+.PHONY: root recent-kernel configure last-release sanitized-programs prepare-test $(CHECKS:%=prepare-%)
 .NOTPARALLEL:
 
 all: configure
@@ -33,14 +37,19 @@ package: configure
 	cd build && cpack
 
 test: prepare-test $(ALSO:%=prepare-%)
-	$(PYTHON) tests/runner -o 'python_files=test_*.py $(ALSO:%=tests/checks/%.py)' tests
+	$(TESTS) --quick
+
+test-all: prepare-test last-release $(ALSO:%=prepare-%)
+	$(TESTS)
 
 $(CHECKS): %: prepare-%
 	$(PYTHON) tests/runner tests/checks/$@.py
 
 prepare-test: recent-kernel root configure
-	@tools/install-packages test package
+	@tools/install-packages test package kernels
 	cmake --build build -j $(JOBS)
+
+last-release:
 	@(tools/build_release.sh 0.5.0 && tools/build_release.sh 0.6.0) > build/release.log 2>&1 || ! cat build/release.log
 
 prepare-lint:
@@ -48,6 +57,9 @@ prepare-lint:
 	cmake -S . -B build/sanitize -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER=clang++-19 -DHOVER_SANITIZE=ON
 
 prepare-sanitize: recent-kernel root prepare-lint
+
+# tests/checks/sanitize.py asks for this, so that other tests run meanwhile.
+sanitized-programs:
 	cmake --build build/sanitize -j $(JOBS)
 
 prepare-kernels: all

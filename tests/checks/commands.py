@@ -25,9 +25,14 @@ def assert_passes(*command):
     assert status == 0, f"exit {status}: {'; '.join(failed) or 'see its output below'}"
 
 
-def each_ctest(build):
-    """Runs a test once for each of that build folder's tests, with its `command`."""
+def ctests(build):
+    """That build folder's tests by name. One has a command only once its program has been built."""
     listing = json.loads(subprocess.check_output(["ctest", "--show-only=json-v1"], cwd=ROOT / build))
     assert listing["tests"], f"{build} has no tests"
-    return pytest.mark.parametrize("command", [pytest.param(test.get("command"), id=test["name"])
-                                               for test in listing["tests"]])
+    return {test["name"]: test.get("command") for test in listing["tests"]}
+
+
+def each_ctest(build):
+    """Runs a test once for each of those, by `name`. Unlike the others, some unit tests wait for real clocks."""
+    return pytest.mark.parametrize("name", [
+        pytest.param(name, marks=[] if name.startswith("unit") else pytest.mark.computes) for name in ctests(build)])

@@ -10,6 +10,7 @@ from .commands import ROOT, assert_passes
 LATER = subprocess.check_output(["apt-cache", "pkgnames", "linux-image-6.12-amd64"], text=True).split()
 
 
+@pytest.mark.quick
 @pytest.mark.parametrize("kernel", ["linux-image-amd64", *(name for name in LATER if name.endswith("amd64"))])
 def test_the_programs_load(kernel):
     assert_passes("tools/on_debian_kernel.sh", f"{ROOT}/tests/system/load_programs.sh {ROOT}/build/bin", kernel)

@@ -24,11 +24,12 @@ def test_clang_format():
     assert_passes("clang-format-19", "--dry-run", "--Werror", *sources("[ch]pp"))
 
 
-@pytest.mark.alone
+@pytest.mark.wide
 def test_clang_tidy():
     assert_passes(sys.executable, "tools/tidy.py", "build/sanitize", f"--jobs={len(os.sched_getaffinity(0))}")
 
 
+@pytest.mark.computes
 def test_flake8():
     assert_passes(sys.executable, "-m", "flake8")
 

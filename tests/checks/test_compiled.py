@@ -1,8 +1,11 @@
 """The unit tests and the simulation pass."""
 
-from .commands import assert_passes, each_ctest
+import pytest
+
+from .commands import assert_passes, ctests, each_ctest
 
 
+@pytest.mark.quick
 @each_ctest("build")
-def test_passes(command):
-    assert_passes(*command)
+def test_passes(name):
+    assert_passes(*ctests("build")[name])

@@ -20,6 +20,7 @@ def test_passes():
     assert True
 
 def test_fails():
+    print("its own", "output")
     assert False
 
 def test_dies():
@@ -61,21 +62,68 @@ def test_notes_its_cores(name):
         json.dump([began, time.monotonic(), list(os.sched_getaffinity(0))], file)
 '''
 
+TIERS = '''
+import pytest
 
-def run(folder, source):
+def test_new():
+    pass
+
+@pytest.mark.slow
+def test_slow():
+    pass
+
+@pytest.mark.apart
+def test_apart():
+    pass
+
+@pytest.mark.alone
+@pytest.mark.quick
+def test_chosen():
+    pass
+'''
+
+BUILT = '''
+import os, time
+import pytest
+
+def test_runs_it():
+    assert os.path.exists("program")
+
+@pytest.mark.builds
+def test_builds_it():
+    time.sleep(0.5)
+    open("program", "w").close()
+'''
+
+
+def run(folder, source, *flags):
     (folder / "test_sample.py").write_text(source)
-    return subprocess.run([sys.executable, ROOT / "tests/runner", "-p", "known", "-rA", "--basetemp", folder / "tmp"],
-                          cwd=folder, env=os.environ | {"PYTHONPATH": ROOT / "tests/finds/kits", "PYTEST_ADDOPTS": ""},
+    command = [sys.executable, ROOT / "tests/runner", "-p", "known", "-rA", "--basetemp", folder / "tmp", *flags]
+    return subprocess.run(command, cwd=folder,
+                          env=os.environ | {"PYTHONPATH": ROOT / "tests/finds/kits", "PYTEST_ADDOPTS": ""},
                           capture_output=True, text=True, timeout=60)
+
+
+def outcomes(done):
+    return {name: outcome for outcome, name in re.findall(r"^([A-Z]+) \S+::test_(\w+)", done.stdout, re.M)}
 
 
 def test_every_outcome_is_reported(tmp_path):
     done = run(tmp_path, OUTCOMES)
-    outcomes = {name: outcome for outcome, name in re.findall(r"^([A-Z]+) \S+::test_(\w+)", done.stdout, re.M)}
-    assert outcomes == {"passes": "PASSED", "fails": "FAILED", "dies": "FAILED", "its_last_assertion": "XFAIL",
-                        "the_assertion_that_it_names": "XFAIL", "an_earlier_assertion": "FAILED",
-                        "an_assertion_of_the_harness": "FAILED", "an_exception": "FAILED"}, done.stdout
+    assert outcomes(done) == {"passes": "PASSED", "fails": "FAILED", "dies": "FAILED", "its_last_assertion": "XFAIL",
+                              "the_assertion_that_it_names": "XFAIL", "an_earlier_assertion": "FAILED",
+                              "an_assertion_of_the_harness": "FAILED", "an_exception": "FAILED"}, done.stdout
     assert done.returncode == 1
+    before_the_summary = done.stdout.partition("= FAILURES =")[0]
+    assert "its own output" in before_the_summary and "its process died" in before_the_summary
+
+
+def test_the_quick_tier_has_new_tests_and_chosen_ones(tmp_path):
+    assert outcomes(run(tmp_path, TIERS, "--quick")) == {"new": "PASSED", "chosen": "PASSED"}
+
+
+def test_a_files_tests_wait_for_its_build(tmp_path):
+    assert outcomes(run(tmp_path, BUILT)) == {"builds_it": "PASSED", "runs_it": "PASSED"}
 
 
 def test_no_test_shares_the_cores_of_one_that_runs_alone(tmp_path):

@@ -1,6 +1,7 @@
 """pytest, with all its tests in one queue for the machine's cores. It takes pytest's own arguments.
 
-    python3 tests/runner tests/finds/host -k drain
+    python3 tests/runner tests/finds/drain -k deadline
+    python3 tests/runner --quick tests/finds/drain
 """
 
 import sys

@@ -1,36 +1,68 @@
 """Groups the tests into jobs, and says what each needs, from what it took when costs.txt was last written."""
 
+import math
 from collections import defaultdict
 from dataclasses import dataclass
-from pathlib import Path
+from functools import cached_property
 
-COSTS = Path(__file__).with_name("costs.txt")
+from costs import UNKNOWN_COST, Cost, read_costs
+
 LANE_CORES = 8
 HALF_LANE = LANE_CORES // 2
-# A test's work comes in bursts, so it is given more cores than it uses on average.
-HEADROOM = 1.8
-LEAST_CORES = 1.1
-UNKNOWN_COST = (30, 40)
+FREE_LANES = math.inf
+# A test's work comes in bursts, so it is given more cores than it uses on average. journal/testing/tiers.md has why.
+HEADROOM = 1.3
+SPARE_CORES = 0.3
+MOST_CORES_SHARED = 2.2
+QUICK_S = 10
 
 
-@dataclass
+@dataclass(eq=False)
 class Job:
     """Tests that run in one process, one after another."""
 
     name: str
     items: list
-    seconds: float
-    cores: float
+    cost: Cost | None
+
+    @cached_property
+    def marks(self):
+        return {mark.name for item in self.items for mark in item.iter_markers()}
 
     @property
+    def seconds(self):
+        return (self.cost or UNKNOWN_COST).seconds
+
+    @cached_property
+    def cores(self):
+        """A scenario fails if a neighbour's burst delays its clients or its load, so it shares no core."""
+        busy = (self.cost or UNKNOWN_COST).busy_cores
+        if "wide" in self.marks:
+            return FREE_LANES
+        if "computes" in self.marks:
+            return min(max(busy, 1), HALF_LANE)
+        if "alone" in self.marks or busy > MOST_CORES_SHARED:
+            return LANE_CORES
+        if "apart" in self.marks or "run_scenario" in self.items[0].fixturenames:
+            return HALF_LANE
+        return HEADROOM * busy + SPARE_CORES
+
+    @property
+    def is_quick(self):
+        """Whether `make test` runs it."""
+        is_short = self.cost is None or self.seconds <= QUICK_S * len(self.items)
+        return "quick" in self.marks or is_short and self.cores < HALF_LANE and "slow" not in self.marks
+
+    @cached_property
     def keeps_network_lock(self):
         """It holds the lock for long, or cannot wait for it."""
-        marks = ("holds_network_lock", "needs_network_lock")
-        return any(item.get_closest_marker(mark) for item in self.items for mark in marks)
+        return bool(self.marks & {"holds_network_lock", "needs_network_lock"})
 
     def can_run_beside(self, other):
-        """Linux has one lock for the devices and routes of all namespaces. Only the linters never need it."""
-        return not other.keeps_network_lock or self.name.startswith("tests/checks/lint.py")
+        """Linux has one lock for the devices and routes of all namespaces. Only compilers and linters never take it."""
+        if "builds" in other.marks and other.items[0].path == self.items[0].path:
+            return False
+        return not other.keeps_network_lock or "wide" in self.marks
 
 
 def job_name(item):
@@ -41,36 +73,12 @@ def job_name(item):
     return f"{item.nodeid.split('::')[0]}::wire[{engine}]"
 
 
-def read_costs():
-    """Each job's seconds, and its seconds of CPU."""
-    rows = (line.split(maxsplit=2) for line in COSTS.read_text().splitlines())
-    return {name: (float(seconds), float(cpu_seconds)) for seconds, cpu_seconds, name in rows}
-
-
-def write_costs(measured, root):
-    """Keeps the costs of the jobs that did not run, unless their file has gone."""
-    costs = sorted((read_costs() | measured).items())
-    COSTS.write_text("".join(f"{max(seconds, 0.1):.1f} {cpu_seconds:.1f} {name}\n"
-                             for name, (seconds, cpu_seconds) in costs if (root / name.split("::")[0]).exists()))
-
-
-def cores_for(items, busy_cores):
-    """A scenario fails if a neighbour's burst makes its phones wait or its load fall short, so it shares no core."""
-    needed = max(HEADROOM * busy_cores, LEAST_CORES)
-    if needed > HALF_LANE or any(item.get_closest_marker("alone") for item in items):
-        return LANE_CORES
-    is_apart = "run_scenario" in items[0].fixturenames or items[0].get_closest_marker("apart")
-    return HALF_LANE if is_apart else needed
-
-
 def plan_jobs(items):
-    """Those that others must wait for come first, then whole lanes, then halves. Of each kind, the longest first."""
+    """Those that others must wait for come first, then the widest. Of each kind, the longest first."""
     groups = defaultdict(list)
     for item in items:
         groups[job_name(item)].append(item)
     costs = read_costs()
-    jobs = []
-    for name, members in groups.items():
-        seconds, cpu_seconds = costs.get(name, UNKNOWN_COST)
-        jobs.append(Job(name, members, seconds, cores_for(members, cpu_seconds / seconds)))
-    return sorted(jobs, key=lambda job: (job.keeps_network_lock, job.cores // HALF_LANE, job.seconds), reverse=True)
+    jobs = [Job(name, members, costs.get(name)) for name, members in groups.items()]
+    return sorted(jobs, reverse=True, key=lambda job: (job.keeps_network_lock, "builds" in job.marks,
+                                                       job.cores if job.cores >= HALF_LANE else 0, job.seconds))

@@ -1,6 +1,6 @@
 """Shares out the machine's cores."""
 
-from jobs import HALF_LANE, LANE_CORES
+from jobs import FREE_LANES, HALF_LANE, LANE_CORES
 
 
 def divide(cores, size):
@@ -9,27 +9,34 @@ def divide(cores, size):
     return [cores[part * len(cores) // count:(part + 1) * len(cores) // count] for part in range(count)]
 
 
+def share(job, cores):
+    """How many of these cores a job takes if it runs there. One that is too large for them takes them all."""
+    return min(job.cores, len(cores)) if job.cores < HALF_LANE else len(cores)
+
+
 class Lanes:
-    """The cores, in lanes of eight. A job has a lane or half a lane to itself, or shares one with other small jobs."""
+    """The cores, in lanes of eight. A job has whole lanes or half of one to itself, or shares one with small jobs."""
 
     def __init__(self, cores):
         self.lanes = divide(sorted(cores), LANE_CORES)
         self.halves = [half for lane in self.lanes for half in divide(lane, HALF_LANE)]
-        self.placed = []
+        self.placed = {}
 
     def room(self, cores):
         """How many of these cores are not promised to a job."""
-        others = [job for job, theirs in self.placed if set(theirs) & set(cores)]
-        return len(cores) - sum(job.cores if job.cores < HALF_LANE else len(cores) for job in others)
+        return len(cores) - sum(share(job, cores) for job, theirs in self.placed.items() if set(theirs) & set(cores))
 
     def take(self, job):
-        """Returns the job's cores, or none if it must wait. One that is too large for the machine gets all of it."""
-        cores = max(self.halves if job.cores == HALF_LANE else self.lanes, key=self.room)
-        wanted = min(job.cores, len(cores)) if job.cores < HALF_LANE else len(cores)
-        if self.room(cores) < wanted:
+        """Returns the job's cores, or none if it must wait."""
+        if job.cores == FREE_LANES:
+            cores = [core for lane in self.lanes if self.room(lane) == len(lane) for core in lane]
+        else:
+            cores = max(self.halves if job.cores == HALF_LANE else self.lanes, key=self.room)
+        if not cores or self.room(cores) < share(job, cores):
             return []
-        self.placed.append((job, cores))
+        self.placed[job] = cores
         return cores
 
     def release(self, job):
-        self.placed = [(other, cores) for other, cores in self.placed if other is not job]
+        """Returns how many cores it had."""
+        return share(job, self.placed.pop(job))

@@ -7,8 +7,11 @@ import multiprocessing
 import os
 import time
 
+from costs import Cost
+
 PR_SET_CHILD_SUBREAPER = 36
 PATIENCE_S = 1800
+WIDE_PATIENCE_S = 7200  # A whole build may have only two cores.
 FORK = multiprocessing.get_context("fork")
 
 
@@ -32,7 +35,8 @@ def run_tests(job, folder, pipe):
     # The files that catch the output, and the folder for `tmp_path`, must not be those of the other workers.
     capture = config.pluginmanager.get_plugin("capturemanager")
     capture.stop_global_capturing()
-    faulthandler.dump_traceback_later(PATIENCE_S, exit=True, file=os.dup(2))
+    patience_s = WIDE_PATIENCE_S if "wide" in job.marks else PATIENCE_S
+    faulthandler.dump_traceback_later(patience_s, exit=True, file=os.dup(2))
     capture.start_global_capturing()
     config._tmp_path_factory._basetemp = folder
     try:
@@ -56,11 +60,11 @@ def supervise(job, cores, folder, pipe):
             os.waitpid(-1, os.WNOHANG)
             time.sleep(0.01)
     used = os.times()
-    pipe.send((time.monotonic() - began, used.children_user + used.children_system))
+    pipe.send(Cost(time.monotonic() - began, used.children_user + used.children_system))
 
 
 def start(job, cores, folder):
-    """Returns a pipe that gives each of pytest's reports as a dict, and at last the job's cost as a tuple."""
+    """Returns a pipe that gives each of pytest's reports as a dict, and at last the job's Cost."""
     ours, theirs = FORK.Pipe(duplex=False)
     FORK.Process(target=supervise, args=(job, cores, folder, theirs)).start()
     theirs.close()

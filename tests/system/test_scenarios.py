@@ -1,7 +1,6 @@
 """Small copies of the scenarios in lab/scenarios keep every promise.
 
-Each scenario runs once, and they take turns at the combinations of stamps and engine. With HOVER_EVERY_VARIANT=1 each
-runs in all of them.
+Each scenario runs once, in one combination of stamps and engine. With HOVER_EVERY_VARIANT=1 each runs in all of them.
 """
 
 import os
@@ -16,18 +15,26 @@ FULL_SIZE_ONLY = {"flood-aftermath", "kestrel-eighth", "kestrel-peak", "long-sil
                   "eighth-under-attack", "soak", "one-way-cut-at-load"}
 NAMES = sorted({path.stem for path in SCENARIOS.glob("*.toml")} - FULL_SIZE_ONLY - {"overload"})
 VARIANTS = [(stamps, engine) for engine in ("udp", "xdp") for stamps in ("on", "off")]
+# Those that are not named here run with stamps, in XDP.
+NAMES_BY_VARIANT = {
+    ("on", "udp"): "backend-faults change-storm drain-deadlines graceful-patch nat-reuse stamped-deploy",
+    ("off", "udp"): "balancer-blackout control-amnesia everything-at-once host-loss one-drain syn-flood",
+    ("off", "xdp"): "balancer-pauses deploy-skew gate-restarts lossy-full-size small-fleet-flood"}
+VARIANT_OF = {name: variant for variant, names in NAMES_BY_VARIANT.items() for name in names.split()}
 EVERY_VARIANT = bool(os.environ.get("HOVER_EVERY_VARIANT"))
 CONNECTIONS = 3000
 # The first two start 100 gates or more, which takes every core for seconds. The third's waits leave no room for that.
 # The last restarts 28 gates at once, and the kernel takes most of a second to verify the programs of each.
 MARKS = {"change-storm": [pytest.mark.alone, pytest.mark.holds_network_lock], "deploy-skew": [pytest.mark.alone],
          "lossy-full-size": [pytest.mark.alone], "gate-restarts": [pytest.mark.alone]}
+QUICK = {"backend-faults", "balancer-loss", "balancer-pauses", "drain-deadlines", "floods", "host-loss"}
 
 
 def cases():
-    for turn, name in enumerate(NAMES):
-        for variant in VARIANTS if EVERY_VARIANT else [VARIANTS[turn % len(VARIANTS)]]:
-            yield pytest.param(name, *variant, marks=MARKS.get(name, []))
+    for name in NAMES:
+        marks = [pytest.mark.quick] if name in QUICK else MARKS.get(name, [])
+        for variant in VARIANTS if EVERY_VARIANT else [VARIANT_OF.get(name, ("on", "xdp"))]:
+            yield pytest.param(name, *variant, marks=marks)
 
 
 def run_scaled(run_scenario, text, *flags):
