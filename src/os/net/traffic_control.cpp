@@ -2,8 +2,11 @@
 
 #include <bpf/bpf.h>
 #include <bpf/libbpf.h>
+#include <linux/pkt_cls.h>
 #include <linux/pkt_sched.h>
 #include <linux/rtnetlink.h>
+
+#include <algorithm>
 
 #include "os/bpf.hpp"
 #include "os/net/netlink.hpp"
@@ -26,9 +29,39 @@ bpf_tc_hook hook_at(const FilterPlace& place) {
           .attach_point = place.side == Side::ingress ? BPF_TC_INGRESS : BPF_TC_EGRESS};
 }
 
+constexpr uint32_t own_handle = 1;
+
 bpf_tc_opts filter_at(const FilterPlace& place) {
-  return {
-      .sz = offsetof(bpf_tc_opts, priority) + sizeof(bpf_tc_opts::priority), .handle = 1, .priority = place.priority};
+  return {.sz = offsetof(bpf_tc_opts, priority) + sizeof(bpf_tc_opts::priority),
+          .handle = own_handle,
+          .priority = place.priority};
+}
+
+struct ListedFilter {
+  uint32_t priority;
+  uint32_t program_id;  // 0 unless it has the form that attach_filter() gives it.
+};
+
+uint32_t program_of(const nlmsghdr& filter) {
+  const std::string_view kind = mnl_attr_get_str(find_attribute<tcmsg>(filter, TCA_KIND));
+  if (kind != "bpf" || header_of<tcmsg>(filter).tcm_handle != own_handle) return 0;
+  const nlattr* id = find_nested(find_attribute<tcmsg>(filter, TCA_OPTIONS), TCA_BPF_ID);
+  return id == nullptr ? 0 : mnl_attr_get_u32(id);
+}
+
+// All on that side, or none if the device has gone. A request for a single filter would hold the qdisc while it waits
+// for the kernel's network lock, and anyone's `tc qdisc del` would be refused meanwhile.
+std::vector<ListedFilter> list_filters(const FilterPlace& place) {
+  const tcmsg hook{
+      .tcm_ifindex = static_cast<int>(place.device_index),
+      .tcm_parent = TC_H_MAKE(TC_H_CLSACT, place.side == Side::ingress ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS)};
+  const auto ask = [&](Netlink& netlink) {
+    mnl_attr_put_u32(netlink.begin(RTM_GETTFILTER, NLM_F_DUMP, hook), TCA_CHAIN, 0);
+  };
+  const auto read = [](const nlmsghdr& answer, std::vector<ListedFilter>& filters) {
+    filters.push_back({header_of<tcmsg>(answer).tcm_info >> 16, program_of(answer)});
+  };
+  return list_whole<ListedFilter>("list a device's filters", ask, read);
 }
 
 }  // namespace
@@ -54,24 +87,14 @@ bool lacks_egress_hook(unsigned device_index) {
 }
 
 uint32_t attached_filter(const FilterPlace& place) {
-  const bpf_tc_hook hook = hook_at(place);
-  bpf_tc_opts filter = filter_at(place);
-  const int error = -bpf_tc_query(&hook, &filter);
-  // The kernel says EINVAL of a device with no such hook, or with no filter on it.
-  if (error != 0 && error != ENOENT && error != EINVAL && error != ENODEV) fail("ask about a BPF filter", error);
-  return error == 0 ? filter.prog_id : 0;
+  for (const ListedFilter& filter : list_filters(place))
+    if (filter.priority == place.priority && filter.program_id != 0) return filter.program_id;
+  return 0;
 }
 
 bool has_filter_before(const FilterPlace& place) {
-  const tcmsg hook{
-      .tcm_ifindex = static_cast<int>(place.device_index),
-      .tcm_parent = TC_H_MAKE(TC_H_CLSACT, place.side == Side::ingress ? TC_H_MIN_INGRESS : TC_H_MIN_EGRESS)};
-  const auto ask = [&](Netlink& netlink) { netlink.begin(RTM_GETTFILTER, NLM_F_DUMP, hook); };
-  const auto read = [&](const nlmsghdr& answer, std::vector<uint32_t>& earlier) {
-    if (const uint32_t priority = header_of<tcmsg>(answer).tcm_info >> 16; priority < place.priority)
-      earlier.push_back(priority);
-  };
-  return !list_whole<uint32_t>("list a device's filters", ask, read).empty();
+  return std::ranges::any_of(list_filters(place),
+                             [&](const ListedFilter& filter) { return filter.priority < place.priority; });
 }
 
 Fd run_before_filters(const FilterPlace& place, int program_fd) {
