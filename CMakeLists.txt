@@ -1,7 +1,7 @@
 cmake_minimum_required(VERSION 3.25)
 # With a base folder, one checkout's cached objects serve another.
 set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_BASEDIR=${CMAKE_SOURCE_DIR} ccache CACHE STRING "Compiler cache")
-project(windhover VERSION 0.6.1 LANGUAGES CXX)
+project(windhover VERSION 0.7.0 LANGUAGES CXX)
 
 option(HOVER_SANITIZE "Build with ASan and UBSan, and build the fuzzers (needs clang)" OFF)
 

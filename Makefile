@@ -50,7 +50,7 @@ prepare-test: recent-kernel root configure
 	cmake --build build -j $(JOBS)
 
 last-release:
-	@(tools/build_release.sh 0.5.0 && tools/build_release.sh 0.6.0) > build/release.log 2>&1 || ! cat build/release.log
+	@tools/build_release.sh 0.6.1 > build/release.log 2>&1 || ! cat build/release.log
 
 prepare-lint:
 	@tools/install-packages test lint

@@ -210,7 +210,6 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [records-in-a-tree](records-in-a-tree.md) | `record_costs.cpp`, `control_speed.py` |
 | [safe-rejoin](safe-rejoin.md) | `control_soak.py` |
 | [second-syn](second-syn.md) | `adaptive-syn.patch`, `spliced_transfers.py` |
-| [set-delivery](set-delivery.md) | `set_delivery.cpp` |
 | [settings-in-the-set](settings-in-the-set.md) | `mixed_controllers.py` |
 | [shares-and-reuse](shares-and-reuse.md) | `share-accounts.patch`, `share-reuse.toml` |
 | [shrunk_buffer_backs_off](bugs/shrunk_buffer_backs_off.md) | `narrower-windows.patch` |

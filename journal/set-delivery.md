@@ -8,7 +8,7 @@ and gates need the set too. So a signed delta over UDP had to exist anyway, and 
 
 ## The experiment
 
-[`experiments/set_delivery.cpp`](experiments/set_delivery.cpp) makes 90 changes a second for 10 s against three real
+`experiments/set_delivery.cpp`, which went with format 1 and is in 84cb4b77, makes 90 changes a second for 10 s against three real
 controllers, with puppet balancers of each kind.
 
 - **Push.** They greet the controllers ten times a second. The controller that commits sends each one the entries that

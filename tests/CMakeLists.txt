@@ -9,7 +9,7 @@ file(GLOB unit_sources CONFIGURE_DEPENDS unit/*.cpp)
 add_executable(unit-tests ${unit_sources})
 target_link_libraries(unit-tests PRIVATE hover_tests hover_cli hover_lab GTest::gmock GTest::gtest_main rapidcheck)
 embed_file(unit-tests maglev_vectors reference/maglev_vectors.txt)
-set_source_files_properties(unit/release_folders_test.cpp unit/release_formats_test.cpp unit/upgrade_messages_test.cpp PROPERTIES COMPILE_DEFINITIONS
+set_source_files_properties(unit/release_folders_test.cpp unit/release_formats_test.cpp PROPERTIES COMPILE_DEFINITIONS
                             HOVER_GOLDEN="${CMAKE_CURRENT_SOURCE_DIR}/golden")
 foreach(shard RANGE 7)
   add_test(NAME unit-${shard} COMMAND env GTEST_TOTAL_SHARDS=8 GTEST_SHARD_INDEX=${shard} $<TARGET_FILE:unit-tests>

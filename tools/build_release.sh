@@ -1,10 +1,10 @@
 #!/bin/bash
 # Prints the path of an earlier release's package, which it first builds from git if need be.
-#   tools/build_release.sh 0.5.0
+#   tools/build_release.sh 0.6.1
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -A commits=([0.5.0]=63c55b6 [0.6.0]=82b07bda)
+declare -A commits=([0.6.1]=84cb4b77)
 commit=${commits[${1:-none}]:?"give one of: ${!commits[*]}"}
 folder=$PWD/build/releases/$1
 package=$folder/windhover_$1_$(dpkg --print-architecture).deb

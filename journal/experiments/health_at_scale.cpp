@@ -14,7 +14,7 @@
 #include "os/files.hpp"
 // NOLINTNEXTLINE(bugprone-suspicious-include): MACs would be much of the time, and nothing here is timed.
 #include "../../tests/simulation/cheap_crypto.cpp"
-#include "fleet/upgrade/former_set.hpp"
+#include "lab/fleet/made_set.hpp"
 
 using namespace hover;
 

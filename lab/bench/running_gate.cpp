@@ -6,6 +6,7 @@
 #include "daemon/node_loop.hpp"
 #include "fleet/base/text.hpp"
 #include "lab/bench/dependant.hpp"
+#include "lab/fleet/made_set.hpp"
 #include "os/sockets/socket.hpp"
 
 namespace hover::lab::site {

@@ -91,7 +91,6 @@ std::vector<std::string> not_serving(const json::object& listing, std::set<std::
     const std::string address(backend.at("address").as_string());
     if (wanted.erase(address) == 0) continue;
     if (backend.at("state") != "active") throw Error("{} has been taken out again; see `hover log`", address);
-    if (!backend.contains("serving")) throw Error("--wait: upgrade every controller first. The change stands");
     if (backend.at("serving") == true) continue;
     if (field(entry, "spare") == true) {
       throw Error(

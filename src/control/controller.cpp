@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/changes/upgrade_guard.hpp"
 #include "control/health/service_view.hpp"
 #include "fleet/base/release.hpp"
 #include "fleet/base/text.hpp"
@@ -33,7 +34,7 @@ std::vector<Ipv4> addresses_of(const std::vector<std::pair<Ipv4, Version>>& node
 
 // Whether the gate holds a change to its own entry that this set lacks.
 bool knows_better(const AskDrain& ask, const SignedSet& set) {
-  return set.copy && ask.drain_date > member_key(default_name, ask.question.gate).in(set.copy->records).drain.date;
+  return ask.drain_date > member_key(default_name, ask.question.gate).in(set.copy->records).drain.date;
 }
 
 bool same_table(const Greeting& left, const Greeting& right) {
@@ -42,7 +43,7 @@ bool same_table(const Greeting& left, const Greeting& right) {
 
 }  // namespace
 
-Controller::Controller(const Options& options, Instant now, std::optional<Store> store)
+Controller::Controller(const Options& options, Instant now, Store store)
     : address_(options.address),
       config_(options.fleet),
       settings_(in_force(nullptr, config_)),
@@ -52,21 +53,14 @@ Controller::Controller(const Options& options, Instant now, std::optional<Store>
       settled_at_(now + settling_time),
       channel_(options.address, options.keys.control, options.seed),
       exchange_(channel_, options.keys.set),
+      keeper_(store.options, std::move(store.saved), settings_in(config_), options.first_level),
       gates_(channel_, news_, &rebalancer_),
       balancers_(options.fleet.balancers),
       controllers_(options.fleet.controllers),
       explainer_(channel_),
       client_search_(channel_),
       traffic_(channel_, signing_, remix(options.seed)),
-      permit_signer_(channel_) {
-  if (!store) {
-    keeper_ = std::make_unique<Committer>(options.bootstrap, settings_in(config_), options.seed);
-    return;
-  }
-  auto keeper = std::make_unique<RecordKeeper>(store->options, std::move(store->saved), settings_in(config_));
-  replica_ = &keeper->replica();
-  keeper_ = std::move(keeper);
-}
+      permit_signer_(channel_) {}
 
 void Controller::set_keys(const NodeKeys& keys, const SigningKey& signing, Instant now) {
   channel_.set_keys(keys.control);
@@ -98,7 +92,7 @@ void Controller::renew_signature(Instant now) {
   const std::vector<SharedCopy> held = exchange_.copies();
   const bool is_at_hand = exchange_.version() == newest && (held.empty() || held.front()->head.open(exchange_.keys()));
   if (is_at_hand || std::exchange(renewed_, {newest, set_keys_}) == std::pair(newest, set_keys_)) return;
-  if (exchange_.adopt(keeper_->sign_saved(signing_, newest))) publish(now);
+  if (exchange_.adopt(keeper_.sign_saved(signing_, newest))) publish(now);
 }
 
 void Controller::submit(Ticket ticket, Change change, Instant now) {
@@ -117,9 +111,11 @@ void Controller::pass_on(Arrival arrival, Instant now) {
     answers_.emplace_back(arrival.ticket, Outcome{blind});
     return;
   }
-  if (std::optional<Effect> refusal = refusal_to_leave_format_1(change, now)) {
-    answers_.emplace_back(arrival.ticket, Outcome{std::move(*refusal)});
-    return;
+  if (change.op == Op::finish_upgrade && !(set() && set()->is_upgrade_finished())) {
+    if (std::optional<std::string> obstacle = obstacle_to_finishing(view(now), change.force)) {
+      answers_.emplace_back(arrival.ticket, Outcome{{Ruling::conflict, std::move(*obstacle)}});
+      return;
+    }
   }
   if (needs_survey(change)) {
     HealthSurvey survey = gates_.survey(arrival.at, now);
@@ -131,7 +127,6 @@ void Controller::pass_on(Arrival arrival, Instant now) {
   change.file_deadline_s = config_.drain_deadline / 1s;
   change.holding = gates_.holding();
   change.switched_off = gates_.switched_off();
-  if (change.op == Op::restore) change.ids_in_use = gates_.ids_in_use();
   if (change.op == Op::add || change.op == Op::apply || change.op == Op::block || change.op == Op::settings ||
       change.op == Op::add_service) {
     change.resting_from = gates_.resting_from(arrival.at);
@@ -143,10 +138,10 @@ void Controller::pass_on(Arrival arrival, Instant now) {
   for (const auto& [balancer, routers] : bfd_routers_) {
     if (change.op == Op::block) change.bfd_routers.insert(change.bfd_routers.end(), routers.begin(), routers.end());
   }
-  keeper_->submit(arrival.ticket, std::move(change), arrival.at);
+  keeper_.submit(arrival.ticket, std::move(change), arrival.at);
 }
 
-void Controller::read(Ticket ticket, Instant now) { keeper_->submit(ticket, std::nullopt, now); }
+void Controller::read(Ticket ticket, Instant now) { keeper_.submit(ticket, std::nullopt, now); }
 
 void Controller::explain(Ticket ticket, const std::vector<Flow>& flows, Instant now) {
   explainer_.start(ticket, flows, addresses_of(balancers_.up(now)), now);
@@ -157,7 +152,6 @@ void Controller::explain_client(Ticket ticket, const std::vector<Flow>& flows, I
 }
 
 std::variant<RebalanceProgress, Effect> Controller::rebalance(const RebalanceRequest& request, Instant now) {
-  if (format() == 1) return Effect{Ruling::conflict, "a rebalance needs format 2; run `hover upgrade finish` first"};
   if (!set() || !has_quorum(now)) return Effect{Ruling::unavailable, "a rebalance needs a quorum of controllers"};
   if (gates_.hears_none()) return Effect{Ruling::unavailable, "this controller hears no gate"};
   if (set()->policy.balance == Balance::load)
@@ -195,7 +189,7 @@ void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
   const Ipv4 from = received->from;
   if (exchange_.handle(*received, now)) publish(now);
   const auto* polled = std::get_if<PollAnswer>(&received->message);
-  if (polled != nullptr && set() && set()->copy) exchange_.heard(*received, polled->version, now);
+  if (polled != nullptr && set()) exchange_.heard(*received, polled->version, now);
   std::visit(Match{[&](const Hello&) { gates_.hurry(from); },
                    [&](const Status& status) { handle_status(*received, status, now); },
                    [&](const PollAnswer& answer) { handle_answer(from, answer, now); },
@@ -254,7 +248,7 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
   if (theirs.role == Role::controller) {
     controllers_.handle(message.from, theirs, now);
   } else {
-    channel_.reply(message, Status{.greeting = greeting(now), .unix_ms = knows_time(now) ? unix_ms(now) : 0});
+    channel_.reply(message, Status{.greeting = greeting(now)});
     if (theirs.role == Role::balancer) balancers_.handle(message.from, theirs, now);
     if (theirs.role == Role::gate) exchange_.heard_stranger(message, theirs.version);
   }
@@ -293,7 +287,7 @@ void Controller::tick(Instant now) {
   if (now >= greet_at_) {
     greet_controllers(now);
     balancers_.tick(now);
-    for (const Ipv4 stranger : replica_ != nullptr ? strangers(now) : std::vector<Ipv4>{}) replica_->hear_of(stranger);
+    for (const Ipv4 stranger : strangers(now)) replica().hear_of(stranger);
   }
   if (now >= report_at_) {
     report_at_ = now + report_interval;
@@ -315,11 +309,10 @@ void Controller::tick(Instant now) {
   }
   ask_for_signature(now);
   begin_permit_signer_read(now);
-  import_former_set();
-  keeper_->tick(witness(now), now);
+  keeper_.tick(witness(now), now);
   follow_store(now);
   for (auto& [ticket, outcome] : confirmations_.take_due(now)) answers_.push_back({ticket, std::move(outcome)});
-  if (set() && replica_ != nullptr) weight_signer_.tick(*set(), signing_, replica_->unix_ms(now), now);
+  if (set()) weight_signer_.tick(*set(), signing_, unix_ms(now), now);
   gates_.tick(now);
   permit_signer_.tick(signing_, [&](Ipv4 gate) { return rebalancer_.part_of(gate, now); });
   answer_inquiries(now);
@@ -327,11 +320,11 @@ void Controller::tick(Instant now) {
 
 void Controller::follow_store(Instant now) {
   const bool was_empty = !stored_;
-  if (std::exchange(stored_version_, keeper_->version()) != keeper_->version()) {
-    stored_ = stored_version_.epoch != 0 ? keeper_->sign(signing_, stored_) : nullptr;
+  if (std::exchange(stored_version_, keeper_.version()) != keeper_.version()) {
+    stored_ = stored_version_.epoch != 0 ? keeper_.sign(signing_, stored_) : nullptr;
     if (exchange_.adopt(stored_)) publish(now);
   }
-  if (keeper_->take_committed()) {
+  if (keeper_.take_committed()) {
     // If every disk was lost, nobody knows which balancers have run. Any that is listed may be serving an older set.
     if (was_empty && stored_version_.epoch > 1) balancers_.note_running(config_.balancers);
     announce(now);
@@ -384,19 +377,19 @@ void Controller::evict_silent(Instant now) {
 // A store that is behind the fleet, or has copies to join in, may not know that a removal was called off.
 void Controller::advance_removals(Instant now) {
   std::optional<Change> change = set() ? removals_.tick(*set(), now) : std::nullopt;
-  if (change && has_quorum(now) && !keeper_->has_offers()) submit(no_answer, std::move(*change), now);
+  if (change && has_quorum(now) && !keeper_.has_offers()) submit(no_answer, std::move(*change), now);
 }
 
 // A store that has lost data vouches for nothing, and only the balancers can show that it has.
 void Controller::begin_permit_signer_read(Instant now) {
   if (!settled(now) || !permit_signer_.begin_read(now)) return;
   permit_signer_needs_ = witness(now).newest;
-  keeper_->read_within(permit_signer_ticket, word_life, now);
+  keeper_.read_within(permit_signer_ticket, word_life, now);
 }
 
 void Controller::end_permit_signer_read(const Outcome& outcome, Instant now) {
   const bool confirmed =
-      outcome.effect.ruling == Ruling::done && !keeper_->behind(permit_signer_needs_) && !keeper_->has_offers();
+      outcome.effect.ruling == Ruling::done && !keeper_.behind(permit_signer_needs_) && !keeper_.has_offers();
   const auto is_spared = [&](const AskDrain& ask) {
     return knows_better(ask, *stored_) || is_of_living_boot(ask.question, now);
   };
@@ -405,7 +398,7 @@ void Controller::end_permit_signer_read(const Outcome& outcome, Instant now) {
 
 void Controller::collect_finished(Instant now) {
   const BackendSet none;
-  for (auto& [ticket, change, outcome, arrived] : keeper_->take_finished(now)) {
+  for (auto& [ticket, change, outcome, arrived] : keeper_.take_finished(now)) {
     if (change && outcome.effect.ruling == Ruling::undecided && change->survey->is_final) {
       outcome.effect.ruling = Ruling::unavailable;
     } else if (change && outcome.effect.ruling == Ruling::undecided) {
@@ -432,9 +425,7 @@ std::vector<Ipv4> Controller::strangers(Instant now) const {
   return heard;
 }
 
-bool Controller::knows_time(Instant now) const {
-  return replica_ != nullptr && has_quorum(now) && replica_->clocks_agree();
-}
+bool Controller::knows_time(Instant now) const { return has_quorum(now) && keeper_.replica().clocks_agree(); }
 
 Greeting Controller::greeting(Instant now) const {
   return {.role = Role::controller, .ready = has_quorum(now), .version = exchange_.version()};
@@ -442,8 +433,8 @@ Greeting Controller::greeting(Instant now) const {
 
 QuorumPath Controller::path_for(const SeekQuorum& probe, Instant now) const {
   return {.sent_at = probe.sent_at,
-          .newest = std::max(exchange_.version(), keeper_->version()),
-          .confirmed_ms_ago = static_cast<uint32_t>((now - keeper_->confirmed_at()) / 1ms + 2)};  // Rounded up.
+          .newest = std::max(exchange_.version(), keeper_.version()),
+          .confirmed_ms_ago = static_cast<uint32_t>((now - keeper_.confirmed_at()) / 1ms + 2)};  // Rounded up.
 }
 
 FleetWitness Controller::witness(Instant now) const {
@@ -453,7 +444,6 @@ FleetWitness Controller::witness(Instant now) const {
   fleet.forked = gates_.is_forked();
   fleet.copies = exchange_.copies();
   fleet.is_fetching = exchange_.is_fetching();
-  if (imported_) fleet.copies.push_back(imported_);
   for (const NodeWatch* nodes : {&balancers_, &controllers_}) {
     for (const auto& [address, theirs] : nodes->up(now)) {
       fleet.newest = std::max(fleet.newest, theirs);

@@ -3,7 +3,7 @@
 #include <variant>
 
 #include "control/changes/confirmations.hpp"
-#include "control/commits/record_keeper.hpp"
+#include "control/commits/keeper.hpp"
 #include "control/drain/permit_signer.hpp"
 #include "control/drain/service_removals.hpp"
 #include "control/health/eviction.hpp"
@@ -14,7 +14,6 @@
 #include "control/inspect/traffic_watch.hpp"
 #include "control/placement/rebalancer.hpp"
 #include "control/placement/weight_signer.hpp"
-#include "control/upgrade/committer.hpp"
 #include "fleet/set/in_force.hpp"
 #include "fleet/set/set_exchange.hpp"
 
@@ -34,8 +33,8 @@ class Controller {
     FleetConfig fleet;
     NodeKeys keys;
     SigningKey signing;
-    bool bootstrap = false;  // This may be the fleet's first start.
-    uint64_t seed = 0;       // Must differ between starts.
+    uint64_t seed = 0;                  // Must differ between starts.
+    Level first_level = current_level;  // Of a fleet that it founds.
   };
 
   struct Answer {
@@ -48,8 +47,7 @@ class Controller {
     SavedCopy saved;
   };
 
-  // Without a store, it keeps the set in format 1.
-  Controller(const Options& options, Instant now, std::optional<Store> store = std::nullopt);
+  Controller(const Options& options, Instant now, Store store);
 
   void set_keys(const NodeKeys& keys, const SigningKey& signing, Instant now);
   // Names the keys that it had when it last made the fleet a new signature. While its keys are others, it keeps asking
@@ -77,16 +75,8 @@ class Controller {
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
   void tick(Instant now);
 
-  // Its caller drives it, and calls tick() after each of its events. Null in format 1.
-  [[nodiscard]] Replica* replica() { return replica_; }
-
-  // These three are only for format 1. One call at a time: each must get its reply, if only `unknown`.
-  [[nodiscard]] std::optional<StoreCall> poll_store(Instant now, uint64_t unix_seconds);
-  void handle_store(const StoreReply& reply, Instant now);
-  [[nodiscard]] const Ledger& ledger() const;
-  [[nodiscard]] bool is_closed() const { return format() == 1 && ledger().closed(); }
-  // Whether the nodes hold a set of format 1, and none has been seen with format 2.
-  [[nodiscard]] bool fleet_is_in_format_1() const;
+  // Its caller drives it, and calls tick() after each of its events.
+  [[nodiscard]] Replica& replica() { return keeper_.replica(); }
 
   [[nodiscard]] std::vector<Datagram> take_datagrams() { return channel_.take_outgoing(); }
   [[nodiscard]] std::vector<Answer> take_answers() { return std::exchange(answers_, {}); }
@@ -96,12 +86,11 @@ class Controller {
 
   [[nodiscard]] const SharedSet& set() const { return exchange_.set(); }
   [[nodiscard]] const InForce& settings() const { return settings_; }
-  [[nodiscard]] const Keeper& store() const { return *keeper_; }
-  [[nodiscard]] unsigned format() const { return replica_ != nullptr ? 2 : 1; }
-  // By the controllers' clocks. Zero in format 1.
-  [[nodiscard]] uint64_t unix_ms(Instant now) const { return replica_ != nullptr ? replica_->unix_ms(now) : 0; }
+  [[nodiscard]] const Keeper& store() const { return keeper_; }
+  // By the controllers' clocks.
+  [[nodiscard]] uint64_t unix_ms(Instant now) const { return keeper_.replica().unix_ms(now); }
   [[nodiscard]] bool knows_time(Instant now) const;  // Otherwise that is a guess.
-  [[nodiscard]] bool has_quorum(Instant now) const { return keeper_->current(now); }
+  [[nodiscard]] bool has_quorum(Instant now) const { return keeper_.current(now); }
   [[nodiscard]] std::vector<Ipv4> unreached_gates(Instant now) const { return gates_.unreached(now); }
   [[nodiscard]] std::vector<Ipv4> silent_balancers(Instant now) const { return balancers_.down(now); }
   // Nodes that greet it as controllers, and that its fleet.toml does not list.
@@ -142,8 +131,6 @@ class Controller {
   [[nodiscard]] Greeting greeting(Instant now) const;
   [[nodiscard]] QuorumPath path_for(const SeekQuorum& probe, Instant now) const;
   [[nodiscard]] bool settled(Instant now) const { return now >= settled_at_ || balancers_.all_heard(); }
-  void import_former_set();
-  [[nodiscard]] std::optional<Effect> refusal_to_leave_format_1(const Change& change, Instant now) const;
   [[nodiscard]] FleetWitness witness(Instant now) const;
 
   Ipv4 address_;
@@ -161,11 +148,9 @@ class Controller {
 
   Channel channel_;
   SetExchange exchange_;
-  std::unique_ptr<Keeper> keeper_;
-  Replica* replica_ = nullptr;  // The keeper's.
-  SharedSet stored_;            // What the store has, which after a loss is less than the exchange has.
-  Version stored_version_;      // As the keeper names it.
-  SharedCopy imported_;         // A node's set of format 1 that the store has yet to join in.
+  Keeper keeper_;
+  SharedSet stored_;        // What the store has, which after a loss is less than the exchange has.
+  Version stored_version_;  // As the keeper names it.
   News news_;
   std::map<std::string, Instant> refusals_;  // Of copies that were too old, with the time of each.
   Rebalancer rebalancer_;

@@ -113,9 +113,9 @@ void Gate::follow_standing(Instant now) {
 }
 
 // Joining two histories of the store can give a member another id. Its clients hold stamps and cookies with the old
-// one, so the gate keeps that until it is idle, and tells the balancers. Those that hold format 1 would not understand.
+// one, so the gate keeps that until it is idle, and tells the balancers.
 bool Gate::must_keep_id() const {
-  if (!tables_.has_id || tables_.id == member_.standing().entry.id || !member_.holds_copy()) return false;
+  if (!tables_.has_id || tables_.id == member_.standing().entry.id) return false;
   return !socket_dump_ended_ || has_connections() || host_.clock_ms() < tables_.answers_until_ms.get();
 }
 

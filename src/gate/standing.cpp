@@ -94,7 +94,7 @@ bool Member::handle(const Received& message, Instant now) {
   }
   if (std::holds_alternative<Hello>(message.message) && has_cause(now)) seeker_.repeat(message.from);
   if (std::holds_alternative<Hello>(message.message) && message.from == asked_for_news_)
-    channel_.send(std::exchange(asked_for_news_, {}), SetRequest{.since = version()});  // The first was not let in.
+    channel_.send(std::exchange(asked_for_news_, {}), NewsRequest{.since = version()});  // The first was not let in.
   const bool is_newer = exchange_.handle(message, now);
   if (is_newer && !last_balancer_) last_balancer_ = message.from;
   if (is_newer) follow_set(now);
@@ -119,7 +119,7 @@ void Member::ask_for_news(Instant now) {
   if (now < ask_for_news_at_ || version() == Version{} || controllers_.empty()) return;
   ask_for_news_at_ = now + forsaken_after;
   asked_for_news_ = controllers_[(self_.value + now.time_since_epoch() / forsaken_after) % controllers_.size()];
-  channel_.send(asked_for_news_, SetRequest{.since = version()});
+  channel_.send(asked_for_news_, NewsRequest{.since = version()});
 }
 
 void Member::hear_of(const DrainAge& age, Instant now) {
@@ -164,7 +164,7 @@ void Member::follow_set(Instant now) {
 bool Member::is_behind(const Poll& poll) const {
   const Version& mine = standing_.version;
   // A version of another founding's may lack what this gate holds, and only a fetch can show that.
-  if (exchange_.has_offers() || (holds_copy() && !have_same_founding(poll.version, mine))) return true;
+  if (exchange_.has_offers() || (exchange_.set() && !have_same_founding(poll.version, mine))) return true;
   return poll.version > mine && (poll.version.epoch != mine.epoch || poll.concerns > mine.counter);
 }
 

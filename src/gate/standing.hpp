@@ -53,7 +53,6 @@ class Member {
 
   // Of the set that it can serve.
   [[nodiscard]] Version version() const { return exchange_.version(); }
-  [[nodiscard]] bool holds_copy() const { return exchange_.set() && exchange_.set()->copy; }  // And not format 1.
   [[nodiscard]] SharedSet set() const { return exchange_.set(); }
   // Otherwise it fetches a set only for a change to its own entry or to the settings.
   void set_wants_every_change(bool wants) { wants_every_change_ = wants; }

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "control/changes/draft.hpp"
-#include "control/upgrade/ledger.hpp"
 #include "fuzz/input.hpp"
 
 namespace hover {
@@ -13,16 +12,7 @@ namespace {
 
 const Change first_add{.op = Op::add, .targets = {{Ipv4{0x01010101}}}, .request_id = "first"};
 
-void apply_in_format_1(const Change& change) {
-  Roster roster{BackendSet{}};
-  apply_change(roster, first_add, 1);
-  apply_change(roster, change, 2);
-  Roster replayed;
-  replay(read_record(encode(record_between({}, roster))), replayed);
-  fuzz::require(replayed == roster);
-}
-
-void apply_in_format_2(const Change& change) {
+void apply_and_store(const Change& change) {
   Archive archive;
   Viewer viewer;
   Draft draft(archive, viewer, 1'800'000'000'000, 1);
@@ -43,8 +33,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const FleetConfig fleet{.service = {.ports = {443}}};
   const auto apply = [&](const std::string& body) {
     const Change change = parse_change(body, fleet);
-    if (!change.services) apply_in_format_1(change);
-    apply_in_format_2(change);
+    apply_and_store(change);
   };
   using fuzz::attempt;
   attempt([&] { apply(text); });

@@ -2,11 +2,11 @@
 #include <cassert>
 
 #include "control/changes/draft.hpp"
-#include "control/upgrade/ledger.hpp"
+#include "control/format_1/ledger.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace hover;
-  for (const uint32_t format : {Record::current_format, Commit::format}) {
+  for (const uint32_t format : {Record::open_format, Commit::format}) {
     Bytes backup = encode(format);
     std::copy(data, data + size, std::back_inserter(backup));
     try {

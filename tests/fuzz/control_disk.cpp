@@ -1,8 +1,8 @@
-// Whatever a controller reads from a disk or a backup, it either refuses it or can build on it.
+// Whatever a controller reads from a disk of format 1, it either refuses it or imports it.
 #include <sstream>
 
-#include "control/upgrade/batch.hpp"
-#include "os/upgrade/etcd_files.hpp"
+#include "control/format_1/import_store.hpp"
+#include "os/format_1/etcd_files.hpp"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace hover;
@@ -11,16 +11,13 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   scan_wal(file, 0, log);
   static_cast<void>(scan_database({data, size}));
 
-  Bytes record = encode(Record::current_format);
+  Bytes record = encode(Record::open_format);
   record.insert(record.end(), data, data + size);
   Ledger ledger;
   try {
-    if (!ledger.append(record)) return 0;
+    if (ledger.append(record)) static_cast<void>(Archive::from(import_store(encode(ledger.whole()))));
   } catch (const Error&) {
     return 0;
   }
-  Batch batch(ledger, nullptr, 0);
-  batch.add({.op = Op::apply, .targets = {{Ipv4{1}}}, .force = true, .request_id = "apply"});
-  static_cast<void>(batch.call());
   return 0;
 }

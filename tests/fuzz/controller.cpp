@@ -2,7 +2,7 @@
 #include "control/controller.hpp"
 
 #include "fuzz/rig.hpp"
-#include "support/memory_store.hpp"
+#include "support/memory_replicas.hpp"
 
 namespace hover::fuzz {
 namespace {
@@ -11,6 +11,8 @@ namespace {
 class Rig {
  public:
   Rig() {
+    replicas_.hosts[controller].replica = &machine_.replica();
+    for (int turns = 0; turns < 20; ++turns) turn(250ms);
     machine_.submit(1, {.op = Op::add, .targets = {{backend}}}, now_);
     for (int turns = 0; turns < 10; ++turns) turn(250ms);
   }
@@ -26,13 +28,13 @@ class Rig {
   void turn(Duration elapsed) {
     now_ += elapsed;
     machine_.tick(now_);
-    if (const auto call = machine_.poll_store(now_, 0)) machine_.handle_store(store_.call(*call), now_);
+    for (int turns = 0; turns < 6; ++turns) replicas_.turn(now_);
     std::ignore = machine_.take_answers();
   }
 
   Instant now_ = Instant{} + 1h;
-  MemoryStore store_;
-  Controller machine_{{controller, config, keys, signing, true, 1}, now_};
+  replication::MemoryReplicas replicas_;
+  Controller machine_{{controller, config, keys, signing, 1}, now_, {{controller, {controller}, true, 1}, {}}};
   Insider::Exchange exchange_ = [this](Ipv4 source, ByteView bytes) {
     machine_.handle_message(source, bytes, now_);
     return machine_.take_datagrams();

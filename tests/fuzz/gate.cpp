@@ -2,6 +2,7 @@
 // it rewrites keeps a checksum as good as the one it came with, and one that it makes has a right one.
 #include "gate/gate.hpp"
 
+#include "fleet/records/assembly.hpp"
 #include "fuzz/rig.hpp"
 #include "support/model_host.hpp"
 
@@ -79,11 +80,9 @@ class Rig {
     });
     const SignedSet& set = *backend_set;
     peer_->send(Poll{.version = set.version, .concerns = 1});
-    peer_->send(SetPart{.version = set.version,
-                        .signature = set.signature,
-                        .settings = set.set.settings,
-                        .parts = 1,
-                        .entries = set.set.backends});
+    CopyPart whole{.head = set.copy->head, .cause = CopyPart::Cause::push};
+    add_new_pages(whole.pages, set.copy->records, {});
+    peer_->send(whole);
     pass(1s);
     require(host_.life != 1 || host_.tables().has_id);
   }

@@ -1,4 +1,4 @@
-// Both decoders of control messages take any bytes, and what they read survives being written again.
+// The decoder of control messages takes any bytes, and what it reads survives being written again.
 #include "fuzz/rig.hpp"
 
 namespace hover::fuzz {
@@ -9,14 +9,6 @@ void read_tagged(uint8_t type, ByteView bytes) {
   if (!message) return;
   const std::optional<Message> again = read_body(type, body_of(*message));
   require(again && body_of(*again) == body_of(*message));
-}
-
-void read_positional(uint8_t type, ByteView bytes) {
-  const std::optional<Message> message = upgrade::read_old(type, bytes);
-  if (!message) return;
-  const upgrade::OldMessage written = upgrade::write_old(*message).at(0);
-  const std::optional<Message> again = upgrade::read_old(written.type, written.body);
-  require(written.type == type && again && body_of(*again) == body_of(*message));
 }
 
 }  // namespace
@@ -32,7 +24,5 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
 
   const auto type_change = input.ConsumeBool() ? input.ConsumeIntegral<uint8_t>() : 0;
   fuzz::read_tagged(type_of(sample) ^ type_change, fuzz::edited(body, input));
-  for (const upgrade::OldMessage& old : upgrade::write_old(sample))
-    fuzz::read_positional(old.type ^ type_change, fuzz::edited(old.body, input));
   return 0;
 }

@@ -9,9 +9,9 @@
 #include "fleet/channel/channel.hpp"
 #include "fleet/channel/message_body.hpp"
 #include "fleet/fleet_config.hpp"
-#include "fleet/upgrade/former_set.hpp"
 #include "fuzz/field_filler.hpp"
 #include "fuzz/input.hpp"
+#include "lab/fleet/made_set.hpp"
 
 namespace hover::fuzz {
 

@@ -21,13 +21,11 @@ void ControllerNode::begin(Disk state) {
   readers_.clear();
   askers_.clear();
   store_.members[address()] = {};
-  std::optional<Controller::Store> store;
-  if (!plan.in_format_1) {
-    spoil_disk(state);
-    unix_ms_at_zero_ = (dice.chance(0.2) ? dice.between(50U, 64U) : 57) * year_ms + dice.below(100);
-    store = {{address(), plan.fleet.controllers, first_start, dice.next()}, disk.load({})};
-  }
-  controller_.emplace(Controller::Options{address(), plan.fleet, plan.keys, plan.signing, first_start, dice.next()},
+  spoil_disk(state);
+  unix_ms_at_zero_ = (dice.chance(0.2) ? dice.between(50U, 64U) : 57) * year_ms + dice.below(100);
+  Controller::Store store{{address(), plan.fleet.controllers, first_start, dice.next()}, disk.load({})};
+  controller_.emplace(Controller::Options{address(), plan.fleet, plan.keys, plan.signing, dice.next(),
+                                          current_level - (plan.is_mid_upgrade ? 1 : 0)},
                       clock.now(), std::move(store));
   tick();
 }
@@ -80,14 +78,7 @@ void ControllerNode::turn() {
   for (const Controller::Answer& answer : controller_->take_answers()) {
     readers_.extract(answer.ticket).mapped()(std::get<Outcome>(answer.result));
   }
-  if (!world.plan.in_format_1) return serve_replica();
-  if (const auto wanted = controller_->poll_store(clock.now(), 0)) {
-    const bool lies = world.plan.sabotage == Sabotage::lone_controller && wanted->record.empty();
-    call_etcd(
-        !wanted->record.empty(), [this, call = *wanted] { return store_.records.call(call); },
-        lies ? StoreReply{StoreReply::Status::matched} : StoreReply{},
-        [this](const StoreReply& reply) { controller_->handle_store(reply, clock.now()); });
-  }
+  serve_replica();
 }
 
 void ControllerNode::serve_replica() {
@@ -162,7 +153,7 @@ Duration ControllerNode::stream_delay() {
 template <typename Reply>
 void ControllerNode::call_etcd(bool writes, auto perform, Reply failure, auto handle) {
   Dice& dice = world.dice;
-  const bool is_led = world.plan.in_format_1 || store_.has_leader(world, address());
+  const bool is_led = store_.has_leader(world, address());
   const bool times_out =
       !is_led || !world.network.joins(address(), store_address) || (store_.flaky && dice.chance(0.5));
   const bool arrives = is_led && world.network.passes(address(), store_address) && (!times_out || dice.chance(0.6));
@@ -171,10 +162,7 @@ void ControllerNode::call_etcd(bool writes, auto perform, Reply failure, auto ha
 
   const auto reply = std::make_shared<Reply>();
   if (arrives) {
-    world.time.after(delay, [this, perform, reply] {
-      *reply = perform();
-      if (world.plan.in_format_1) world.changes.quorum_met();
-    });
+    world.time.after(delay, [this, perform, reply] { *reply = perform(); });
   }
   after(times_out ? store_timeout : 2 * delay, [this, reply, times_out, failure, handle] {
     handle(times_out ? failure : *reply);

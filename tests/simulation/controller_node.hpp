@@ -29,7 +29,7 @@ class ControllerNode : public Process {
   void tick();
   void turn();
 
-  [[nodiscard]] Replica& replica() { return *controller_->replica(); }
+  [[nodiscard]] Replica& replica() { return controller_->replica(); }
   void serve_replica();
   void write(replication::DiskWrite write);
   void ask(ControllerNode& peer, const replication::Question& question, Duration waited = {});

@@ -23,6 +23,13 @@ Operator::Operator(World& world, Fleet& fleet)
 }
 
 void Operator::start() {
+  if (world_.plan.is_mid_upgrade) {
+    world_.time.after(Dice(world_.plan.keys.flow.first, 56).between(0s, world_.plan.length), [this] {
+      if (stopped_) return;
+      ++world_.tally["upgrades finished"];
+      submit({.op = Op::finish_upgrade, .force = true}, [](const Outcome&) {}, [] {});
+    });
+  }
   for (size_t backend = 0; backend < intents_.size(); ++backend) rest(backend);
   if (world_.plan.changes_settings) change_settings();
   if (world_.plan.has_services) tend_services();

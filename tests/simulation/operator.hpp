@@ -85,7 +85,7 @@ class Operator {
   World& world_;
   Fleet& fleet_;
   Dice pacing_{world_.plan.keys.flow.first, 7};  // Drawn apart, so that seeds that pace nothing keep their stories.
-  bool paces_ = pacing_.chance(0.5) && !world_.plan.in_format_1 && world_.plan.sabotage == Sabotage{};
+  bool paces_ = pacing_.chance(0.5) && world_.plan.sabotage == Sabotage{};
   std::vector<Intent> intents_;
   size_t active_;  // Counting none that is on its way in or out.
   Version newest_;

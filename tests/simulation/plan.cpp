@@ -73,19 +73,18 @@ Plan::Plan(const Settings& settings, Dice& dice)
   switches_stamps = dice.chance(0.3);
   changes_settings = dice.chance(0.3);
   loses_store = dice.chance(0.1);
-  in_format_1 = dice.chance(0.15);
+  is_mid_upgrade = dice.chance(0.15);
   least_round = dice.one_of<Duration>({0s, 0s, 1200ms, Poll::longest_round});
   deaths = settings.deaths;
   if (deaths) {
     troubles.insert(troubles.end(), troubles.size() / 2 + 1, Trouble::backend_crash);
     fault_gap = std::min<Duration>(fault_gap, 3s);
     middleboxes = true;
-    in_format_1 = false;
   }
   moves_sockets = settings.moves;
   has_services = settings.services;
   if (has_services) draw_services(dice);
-  balances = !in_format_1 && sabotage == Sabotage::none && Dice(keys.flow.first, 36).chance(0.25);
+  balances = sabotage == Sabotage::none && Dice(keys.flow.first, 36).chance(0.25);
   if (!partition && !sick_paths) return;
   balances = false;
   least_round = {};
@@ -97,7 +96,7 @@ void Plan::draw_services(Dice& dice) {
   backends = hosts(20, dice.between(4, 7));
   media = dice.chance(0.3) ? fleet.service : own_media;
   media.ports[0] = media.ipv4 == own_media.ipv4 && dice.chance(0.5) ? first_port : media_port;
-  in_format_1 = gates_come_late = changes_settings = false;
+  gates_come_late = changes_settings = false;
 }
 
 }  // namespace hover::sim

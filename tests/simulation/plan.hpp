@@ -122,9 +122,9 @@ struct Plan {
   bool deaths;
   bool has_services;
   bool moves_sockets;
-  bool in_format_1;  // The upgrade from 0.5.0 has not been finished.
-  bool balances;     // By connections, so that weights keep changing and gates pass SYNs on.
-  bool loses_store;  // At the end, the store goes back to an old or empty disk.
+  bool is_mid_upgrade;  // The fleet starts at the last release's level, and the operator finishes the upgrade.
+  bool balances;        // By connections, so that weights keep changing and gates pass SYNs on.
+  bool loses_store;     // At the end, the store goes back to an old or empty disk.
 
  private:
   void draw_services(Dice& dice);

@@ -25,7 +25,7 @@ bool Store::allows_quorum(const World& world, const ControllerNode& node) const 
   const auto is_well = [&](const ControllerNode& one) {
     return !flaky && one.keeps_up() && world.network.joins(one.address(), store_address);
   };
-  if (world.plan.in_format_1 || !is_well(node)) return is_well(node);
+  if (!is_well(node)) return false;
   size_t well = 0;
   size_t sure = 0;
   for (const auto& [address, other] : controllers) {

@@ -2,7 +2,6 @@
 
 #include "simulation/process.hpp"
 #include "support/memory_replicas.hpp"
-#include "support/memory_store.hpp"
 
 namespace hover::sim {
 
@@ -24,8 +23,7 @@ struct Store {
   std::map<Ipv4, ControllerNode*> controllers;
   std::map<Ipv4, Member> members;
   std::map<replication::Term, replication::MemorySequencer> clusters;
-  MemoryStore records;  // In format 1, all the controllers use this one store, and have no disks.
-  bool flaky = false;   // Many calls time out, and take effect before that, long after it, or never.
+  bool flaky = false;  // Many calls time out, and take effect before that, long after it, or never.
 };
 
 }  // namespace hover::sim

@@ -21,7 +21,6 @@ class Trial {
     if (world_.plan.gates_come_late) world_.gates_answer_from = world_.time.now() + 1s;
     for (Client& client : fleet_.router.clients())
       world_.time.after(world_.dice.spell(2s), [&client] { client.dial(); });
-    old_store_ = fleet_.store.records;
     for (const ControllerNode& node : fleet_.controllers) old_disks_.push_back(node.disk.file);
     if (world_.plan.partition) {
       world_.time.run_for(5s);
@@ -85,7 +84,6 @@ class Trial {
     for (Process& node : fleet_.controllers) node.kill();
     fleet_.survey();
     world_.time.run_for(4s);
-    fleet_.store.records = world_.dice.chance(0.5) ? old_store_ : MemoryStore{};
     for (ControllerNode& node : fleet_.controllers) {
       node.disk = {world_.dice.one_of({Bytes{}, Bytes{}, world_.dice.pick(old_disks_), node.disk.file})};
     }
@@ -131,7 +129,6 @@ class Trial {
   Fleet fleet_;
   Operator staff_;
   Faults faults_;
-  MemoryStore old_store_;
   std::vector<Bytes> old_disks_;
 };
 

@@ -1,6 +1,7 @@
 // The store's surroundings in memory: etcd, a controller's disk, and a rig that joins several replicas without delay.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <utility>
 
@@ -62,6 +63,8 @@ class MemoryReplicas {
 
   std::map<Ipv4, Host> hosts;
   std::map<Term, MemorySequencer> clusters;
+  // Stands between the replicas and etcd, if set. It gets the call and the cluster that it is for.
+  std::function<SequencerReply(const SequencerCall&, MemorySequencer&)> link;
 
   void stop(Ipv4 address) {
     hosts[address].replica = nullptr;
@@ -112,7 +115,10 @@ class MemoryReplicas {
       };
       const size_t voters = std::ranges::count_if(host.etcd.members, votes);
       SequencerReply reply;
-      if (voters >= majority_of(host.etcd.members.size())) reply = clusters[work.call->term].call(*work.call);
+      if (voters >= majority_of(host.etcd.members.size())) {
+        MemorySequencer& cluster = clusters[work.call->term];
+        reply = link ? link(*work.call, cluster) : cluster.call(*work.call);
+      }
       host.replica->handle_reply(reply, now);
     }
     for (const auto& [to, question] : work.questions) {

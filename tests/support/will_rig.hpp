@@ -21,7 +21,6 @@ struct ListRig {
         : channel(address, {control_key}, rig.fresh()),
           list_sender(host.view(), host, channel, rig.fresh(), machine),
           heir({.controllers = {controller}}, host.view(), host, channel, rig.fresh()) {
-      channel.note_upgrade_finished();
       list_sender.note_socket_dump(host.socket_dump());
     }
 
@@ -53,7 +52,6 @@ struct ListRig {
       boot(node);
     }
     set = members;
-    quorum.note_upgrade_finished();
   }
 
   uint64_t fresh() { return remix(++draws); }

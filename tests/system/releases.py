@@ -1,9 +1,7 @@
-"""Earlier releases' programs, and what each release stored."""
+"""The last release's program, and what each release stored."""
 
-import base64
 import json
 import shutil
-import signal
 import subprocess
 import tomllib
 
@@ -14,24 +12,23 @@ import hosts
 from conftest import BIN, ROOT, eventually, release_package
 from hosts import BACKENDS, BALANCERS, CONTROLLERS
 
-LAST = "0.5.0"  # The last release of format 1.
+LAST = "0.6.1"
 GOLDEN = ROOT / "tests/golden"
 NODES = {"controller": CONTROLLERS, "balancer": BALANCERS, "gate": BACKENDS}
-OUR_KEYS = {"key": base64.b64encode(b"windhover/").decode(), "range_end": base64.b64encode(b"windhover0").decode()}
 
 
-def last_program(folder, version=LAST):
-    """Unpacks that release's package in `folder`, and returns its `hover`."""
-    subprocess.run(["dpkg", "--extract", release_package(version), folder / "old"], check=True)
+def last_program(folder):
+    """Unpacks the last release's package in `folder`, and returns its `hover`."""
+    subprocess.run(["dpkg", "--extract", release_package(LAST), folder / "old"], check=True)
     return folder / "old/usr/bin/hover"
 
 
 class LabReleases:
     """Chooses the release that each node of a lab runs when it next starts. All begin on `release`."""
 
-    def __init__(self, folder, monkeypatch, release, version=LAST):
+    def __init__(self, folder, monkeypatch, release):
         self.folder = folder
-        self.programs = {"old": last_program(folder, version), "new": BIN / "hover"}
+        self.programs = {"old": last_program(folder), "new": BIN / "hover"}
         # The lab runs the `hover` that lies beside it.
         (folder / "hover").write_text(f"""#!/bin/sh
             address=$(echo "$*" | grep -Po -- '--address \\K[0-9.]+')
@@ -53,24 +50,16 @@ def golden(folder, name):
     return json.loads((GOLDEN / folder / f"{name}.json").read_text())
 
 
-def keys_in_etcd(plane):
-    return [{"key": each["key"], "value": each["value"]} for each in plane.etcd(0, "kv/range", OUR_KEYS)["kvs"]]
-
-
-def transaction_for(folder):
-    """What puts the store in a golden folder into etcd."""
-    return {"success": [{"request_put": pair} for pair in golden(folder, "etcd")]}
+def put_state_folder(plane, folder, *nodes):
+    """Gives controllers the state folder that 0.5.0 left when it was killed with a golden folder's store in etcd."""
+    for node in nodes:
+        shutil.rmtree(plane.disk(node), ignore_errors=True)
+        plane.disk(node).mkdir()
+        subprocess.run(["tar", "-xf", GOLDEN / folder / "controller.tar.xz", "-C", plane.disk(node)], check=True)
 
 
 def upgrade_from_store(plane, folder):
-    """Starts a plane on disks that the last release has left. Its etcd holds the store in a golden folder."""
-    program, plane.program = plane.program, last_program(plane.folder)
-    plane.bootstrap()
-    for node in range(3):
-        plane.processes[node].send_signal(signal.SIGSTOP)  # Their members of etcd run on.
-    assert plane.etcd(0, "kv/txn", transaction_for(folder))
-    plane.kill(0, 1, 2)
-    plane.program = program
+    put_state_folder(plane, folder, 0, 1, 2)
     plane.start(0, 1, 2)
 
 
@@ -85,13 +74,13 @@ def become_fleet(plane, folder):
 
 
 class Upgrade:
-    """Sets a site up on an earlier release, by that release's manual. Then moves its nodes, one at a time."""
+    """Sets a site up on the last release, by that release's manual. Then moves its nodes, one at a time."""
 
-    def __init__(self, site, balancer_options="", init_options="", version=LAST):
+    def __init__(self, site, balancer_options="", init_options=""):
         self.site = site
         self.old, self.new = site.folder / "old", site.folder / "new"  # Each holds one package.
-        last_program(site.folder, version)
-        shutil.copy(release_package(version), self.old)
+        last_program(site.folder)
+        shutil.copy(release_package(LAST), self.old)
         self.new.mkdir()
         shutil.move(next(site.folder.glob("windhover_*.deb")), self.new)
 

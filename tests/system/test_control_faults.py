@@ -1,7 +1,5 @@
 """An acknowledged change survives whatever happens to the controllers and their disks, with nobody attending."""
 
-import base64
-import hashlib
 import shutil
 import signal
 import socket
@@ -240,14 +238,6 @@ def old_plane(tmp_path, old):
         yield plane
 
 
-@pytest.fixture
-def unfinished(old_plane):
-    """On this release, and still in format 1."""
-    for node in range(3):
-        restart(old_plane, node, HOVER)
-    return old_plane
-
-
 def start_as(plane, node, program):
     plane.program = program
     plane.start(node)
@@ -295,28 +285,3 @@ def test_power_cut_and_lost_disks_in_the_middle_of_an_upgrade(old_plane, old, up
             start_as(plane, node, programs[node])
             plane.wait_for_voters()
     assert_all_hold(plane, acknowledged)
-
-
-def test_member_whose_data_differs_is_replaced(unfinished):
-    """Its chain is sound, but not the others'."""
-    plane = unfinished
-    plane.change("add", [backend(0)], nodes=[0])
-    time.sleep(1)
-    plane.processes[0].terminate()
-    plane.processes.pop(0).wait()
-    database = plane.disk(0) / "etcd/data/member/snap/db"
-    database.write_bytes(with_another_last_record(plane, database.read_bytes()))
-    plane.start(0)
-    eventually(lambda: "damaged or not the others'" in (plane.folder / "0.log").read_text(), 60)
-    eventually((plane.disk(0) / "etcd.old").exists, 60)
-    assert_all_hold(plane, [backend(0)])
-
-
-def with_another_last_record(plane, database):
-    """The last backend has another address, and the head agrees."""
-    pairs = eventually(lambda: plane.etcd(1, "kv/range", {"key": "AA==", "range_end": "AA=="}))["kvs"]
-    record = base64.b64decode(pairs[-1]["value"])
-    other = record.replace(socket.inet_aton(backend(0)), socket.inet_aton(backend(1)))
-    old_digest, new_digest = (hashlib.blake2b(one, digest_size=16).digest() for one in (record, other))
-    assert record != other and record in database and old_digest in database
-    return database.replace(record, other).replace(old_digest, new_digest)

@@ -6,13 +6,14 @@ import subprocess
 
 import pytest
 
+from conftest import eventually
 from control_kit import CLONE_NEWNET, LIBC
 from control_plane import ControlPlane, backend
-from releases import GOLDEN, become_fleet, golden, upgrade_from_store
+from releases import GOLDEN, become_fleet, golden, put_state_folder, upgrade_from_store
 
 RELEASES = pytest.mark.parametrize("release", ["0.1.0", "0.3.0", "0.4.0", "0.5.0"])
 FLEETS = pytest.mark.parametrize("folder", ["0.4.0/fleet", "0.5.0/fleet"])
-IN_FORMAT_2 = pytest.mark.parametrize("release", ["0.6.0"])
+IN_FORMAT_2 = pytest.mark.parametrize("release", ["0.6.0", "0.6.1"])
 CHANGES = [
     {"op": "add", "backends": [backend(number) for number in range(5)], "weight": 2},
     {"op": "weight", "backends": [backend(0)], "weight": 7},
@@ -66,21 +67,11 @@ def assert_has_its_settings_and_its_drain(plane):
     assert plane.members()["10.128.0.1"]["deadline_s"] == 3600, "the drain has lost its own deadline"
 
 
-def assert_finishing_changes_nothing(plane):
-    before = contents(plane)
-    plane.hover("upgrade", "finish", "--force", "--backup", plane.folder / "backup")
-    after = contents(plane)
-    assert plane.read("/v1/status")["format"] == 2 and after["log"].pop()["op"] == "upgrade"
-    assert after == before
-
-
 @RELEASES
 def test_its_records_in_etcd_open_whole_and_its_requests_are_remembered(tmp_path, release):
     with ControlPlane(tmp_path) as plane:
         upgrade_from_store(plane, release)
         assert contents(plane) == golden(release, "contents")
-        assert all(answer["replayed"] for answer in make_changes(plane))
-        assert_finishing_changes_nothing(plane)
         assert all(answer["replayed"] for answer in make_changes(plane))
 
 
@@ -90,8 +81,32 @@ def test_a_working_fleets_store_opens_whole(tmp_path, folder):
         upgrade_from_store(plane, folder)
         assert contents(plane) == golden(folder, "contents")
         assert_has_its_settings_and_its_drain(plane)
-        assert_finishing_changes_nothing(plane)
-        assert_has_its_settings_and_its_drain(plane)
+        assert not plane.read("/v1/status")["upgrade_finished"]
+
+
+def test_a_drain_without_a_deadline_of_its_own_keeps_the_one_that_it_began_under(tmp_path):
+    with ControlPlane(tmp_path) as plane:
+        upgrade_from_store(plane, "0.3.0/draining")
+        plane.insist("/v1/changes", {"op": "settings", "drain_deadline_s": 2})
+        assert [each["deadline_s"] for each in plane.members().values() if each["state"] == "draining"] == [600]
+
+
+@pytest.mark.parametrize("old_disks", [(0, 1, 2), (0,)])
+def test_disks_in_format_1_that_come_back_lose_no_later_change(tmp_path, old_disks):
+    with ControlPlane(tmp_path) as plane:
+        upgrade_from_store(plane, "0.5.0")
+        plane.start_balancers()
+        version = plane.change("add", [backend(9)])["version"]
+        eventually(lambda: plane.read("/v1/status")["balancers"][0].get("version", {}).get("counter", 0)
+                   >= version["counter"])
+        members = set(plane.members())
+        plane.kill(0, 1, 2)
+        for node in range(3):
+            plane.change_disk(node, "empty")
+        put_state_folder(plane, "0.5.0", *old_disks)
+        plane.start(0, 1, 2)
+        plane.change("add", [backend(10)])
+        eventually(lambda: set(plane.members()) == {*members, backend(10)})
 
 
 @FLEETS

@@ -8,7 +8,7 @@ import pytest
 import hosts
 from conftest import eventually
 from hosts import BACKENDS, OPERATOR, PHONES, Phones
-from releases import LAST, NODES, Upgrade
+from releases import GOLDEN, LAST, NODES, Upgrade
 
 site = hosts.site
 GATES_LAST, GATES_FIRST = ("controller", "balancer", "gate"), ("gate", "balancer", "controller")
@@ -24,10 +24,15 @@ sysctl net.netfilter.nf_conntrack_tcp_loose=0
 
 @pytest.fixture
 def fleet(site, request):
-    """It runs the last release. All backends but the last have a firewall."""
+    """It runs the last release. All backends but the last have a firewall. They also serve a second service, and a
+    prefix is blocked."""
     for host in BACKENDS[:-1]:
         site.sh(host, FIREWALL)
-    return Upgrade(site, getattr(request, "param", ""), f"--drain-deadline-s {DEADLINE_S}")
+    fleet = Upgrade(site, getattr(request, "param", ""), f"--drain-deadline-s {DEADLINE_S}")
+    site.type(hosts.manual()["Add a second service"][0].split("ssh $ROUTER")[0])  # The balancers announce its address.
+    site.hover("service add media --ipv4 192.0.2.11 --ports 1883 --pool default")
+    site.hover("block add 203.0.113.0/24 --for-s 3600")
+    return fleet
 
 
 def steps(roles):
@@ -89,11 +94,13 @@ def test_no_connection_notices_an_upgrade_the_way_back_another_upgrade_and_its_f
         site.sh(OPERATOR, f"dpkg --install {release}/windhover_*.deb")
     with unnoticed():
         site.type(f"cd {site.folder}\n" + hosts.manual()[f"Upgrade from {LAST}"][2])
-        assert site.hover("status")["format"] == 2
+        assert site.hover("status")["upgrade_finished"]
     for host, role in (BACKENDS[0], "gate"), *steps(["balancer"])[:1], *steps(["controller"])[:1]:
         with unnoticed():
             fleet.roll(host, role, fleet.new)
     eventually(lambda: site.hover("backend list")["backends"][0]["connections"] == len(drained))
+    assert [each["name"] for each in site.hover("service list")["services"]] == ["default", "media"]
+    assert [each["prefix"] for each in site.hover("block list")["prefixes"]] == ["203.0.113.0/24"]
 
 
 def test_the_manual_upgrades_a_fleet_and_takes_it_back(site, fleet):
@@ -166,6 +173,15 @@ def test_a_drain_that_the_old_release_began_ends_on_time_midway(site, fleet, upg
         add_phones(site, phones, 2)
         phones.ask("check")
     phones.ask("churn 0")
+
+
+def test_the_package_refuses_a_node_that_runs_in_format_1(site, fleet):
+    time.sleep(2)  # For the last change to reach the disks.
+    for role, file in ("balancer", "backend-set"), ("gate", "standing"), ("controller", "copy"):
+        host, path = NODES[role][0], f"/var/lib/windhover-{role}/{file}"
+        site.sh(host, f"rm {path}" if role == "controller" else f"cp {GOLDEN}/0.5.0/{file} {path}")
+        said = site.sh(host, f"dpkg --install {fleet.new}/windhover_*.deb 2>&1 || echo REFUSED; hover --version")
+        assert "REFUSED" in said and "hover upgrade finish" in said and said.split()[-1] == LAST, said
 
 
 def test_a_new_gate_that_cannot_start_leaves_the_old_ones_filters_serving(site, fleet):

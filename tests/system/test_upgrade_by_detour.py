@@ -1,5 +1,5 @@
-"""A balancer that is cut off from a gate hears nothing from it unasked. It must still find out, through a relay of
-either release, which format the gate speaks after each restart."""
+"""A balancer that is cut off from a gate hears nothing from it unasked. Its detour must still work, through a relay
+of either release, after the gate restarts on the other."""
 
 import pytest
 
@@ -12,7 +12,7 @@ FIRST_BALANCER = "10.0.16.1"
 
 @pytest.mark.parametrize("relays", ["old", "new"])
 def test_a_detour_outlasts_its_gates_way_back_and_its_upgrade(tmp_path, monkeypatch, relays):
-    releases = LabReleases(tmp_path, monkeypatch, "old")  # Old controllers keep a set that old gates can read.
+    releases = LabReleases(tmp_path, monkeypatch, "old")  # So the upgrade is not finished.
     releases.choose(relays, "balancer")
     releases.choose("new", "gate", FIRST_BALANCER)
     with wired(tmp_path / "lab") as fleet:

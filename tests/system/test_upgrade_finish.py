@@ -49,16 +49,17 @@ def test_it_names_the_nodes_that_are_not_ready_and_then_loses_no_change(plane):
     upgrade_balancer(plane)
     said, code = finish(plane)
     assert code == 1 and f"gate {backend(5000)}" in said
-    assert "Format 1" in plane.hover("status") and not list(plane.folder.glob("*.backup"))
+    assert "hover upgrade finish" in plane.hover("status") and not list(plane.folder.glob("*.backup"))
 
     with writing(plane) as acknowledged:
         wait_for_more(acknowledged)
         assert finish(plane, "--force")[1] == 0
         wait_for_more(acknowledged)
-    assert "Format 2" in plane.hover("status")
-    assert finish(plane) == ("The fleet is already in format 2.\n", 0)
+    assert "hover upgrade finish" not in plane.hover("status")
+    assert finish(plane) == ("The upgrade is already finished.\n", 0)
     plane.hover("restore", next(plane.folder.glob("*.backup")))
     assert set(plane.members()) == {backend(5000), *acknowledged}
+    assert plane.read("/v1/status")["upgrade_finished"], "an earlier backup has lowered the level"
     eventually(lambda: (status := plane.read("/v1/status"))["balancers"][0]["version"] == status["version"])
 
 
@@ -77,6 +78,17 @@ def test_it_can_be_run_again_after_it_and_every_controller_were_killed(plane, af
     plane.read("/v1/status")
     said, code = finish(plane, "--force")
     assert code == 0, said
-    eventually(lambda: all(plane.read("/v1/status", [node])["format"] == 2 for node in range(3)))
+    eventually(lambda: all(plane.read("/v1/status", [node])["upgrade_finished"] for node in range(3)))
     assert plane.members()[backend(5000)]["weight"] == 3
     assert [entry["op"] for entry in plane.read("/v1/log")["log"]] == ["restore", "add", "upgrade"]
+
+
+def test_lost_disks_do_not_finish_an_upgrade(plane):
+    eventually(lambda: (status := plane.read("/v1/status"))["balancers"][0].get("version") == status["version"])
+    plane.kill(0, 1, 2)
+    for node in range(3):
+        plane.change_disk(node, "empty")
+    plane.start(0, 1, 2, bootstrap=True)
+    plane.change("add", [backend(0)])
+    assert set(plane.members()) == {backend(0), backend(5000)}
+    assert not plane.read("/v1/status")["upgrade_finished"]

@@ -4,7 +4,7 @@
 #   make package && tools/on_debian_kernel.sh "$PWD/tests/system/under_systemd.sh $PWD/build/windhover_*.deb"
 # One controller, one balancer and one gate each get a network namespace. The machine's own is router and phone.
 #
-# Given the last release's package (tools/build_release.sh 0.5.0) as a second argument, it founds the fleet with that,
+# Given the last release's package (tools/build_release.sh 0.6.1) as a second argument, it founds the fleet with that,
 # upgrades it, takes it back and upgrades it again.
 set -eEu
 trap 'echo "failed: $BASH_COMMAND"; journalctl --no-pager -n 60' ERR
@@ -153,7 +153,7 @@ exercise() {
   for role in balancer gate; do eventually lacks_sys_admin "windhover-$role"; done
   [ "$(ip netns exec gate sysctl -n net.ipv4.conf.all.arp_announce)" = 2 ]
   ip netns exec gate hover doctor --address 10.1.0.1 | grep '^ok *filters'
-  refuses_to_replace 0.4.0
+  refuses_to_replace 0.6.0
 
   eventually hover backend drain 10.1.0.1 --deadline-s 1 --force
   hear_the_end

@@ -148,23 +148,6 @@ TEST_F(HealthTest, AGateWhoseAnswersAreOnlyLateIsNeverTakenForSilent) {
   KNOWN_ISSUE("Floods", EXPECT_EQ(silent_ticks, 0));
 }
 
-TEST_F(HealthTest, InFormat1ADeadBackendsSynsGoWhereTheLastReleaseSendsThem) {
-  const Tables& tables = nodes[0].view.tables();
-  const auto gate_for = [&](uint32_t bits) {
-    const LiveTable live = LiveTable::unpack(tables.live_table.get());
-    return index_of(tables.maglev[live.buffer][scale(bits, live.size)].get());
-  };
-  gates[0].up = false;
-  run_for(3s);
-  size_t apart = 0;
-  for (uint32_t client = 0; client < 5'000; ++client) {
-    const FlowHash hash = hash_of(segment(client));
-    const size_t second_choice = gate_for(remix(hash.bits + 1) >> 32);
-    if (gate_for(hash.high()) == 0 && second_choice != 0 && tables_choice(segment(client)) != second_choice) ++apart;
-  }
-  EXPECT_EQ(apart, 0);
-}
-
 // The lost balancer may have sent that gate a copy of any of them.
 TEST_F(HealthTest, AGatesSynsWaitIfItFallsSilentAsABalancerIsLostButNotForLong) {
   run_for(10s);

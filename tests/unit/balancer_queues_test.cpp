@@ -102,10 +102,7 @@ TEST_F(Lanes, TheKernelSortsMessagesAsTheChannelDoesEvenWhileOneLaneOverflows) {
 
   ReceiveBatch in;
   std::set<Lane> used;
-  Bytes old_checkup = answer;
-  old_checkup[1] = upgrade::old_checkup_type;
-  for (const Bytes& datagram :
-       {sealed(here, SetPart{}), sealed(here, PollAnswer{}), old_checkup, sealed({3}, Answers{})}) {
+  for (const Bytes& datagram : {sealed(here, CopyPart{}), sealed(here, PollAnswer{}), sealed({3}, Answers{})}) {
     out.add(here, port, datagram);
     out.flush();
     const Lane lane = *used.insert(lane_of(datagram, here)).first;

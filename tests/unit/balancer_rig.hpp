@@ -11,6 +11,7 @@
 #include "fleet/base/text.hpp"
 #include "fleet/channel/message_body.hpp"
 #include "gate/claims/claim_log.hpp"
+#include "lab/fleet/made_set.hpp"
 #include "os/files.hpp"
 #include "packet/tcp/cookie.hpp"
 
@@ -29,7 +30,7 @@ class BalancerRig {
     std::function<LookupAnswer(const Lookup&)> judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
     bool up = true;
     bool bounces = false;
-    bool streams = false;         // Otherwise it sends one page of claims for each poll, as 0.5.0 does.
+    bool streams = false;         // Otherwise it sends one page of claims for each poll.
     bool bounces_offers = false;  // As a real gate does that has not seen the SYN.
     bool answers_knocks = false;  // Even if it is not up.
     uint16_t blocked_port = 0;
@@ -43,7 +44,7 @@ class BalancerRig {
     std::vector<Lookup> asked;
     std::vector<Orphan> orphans;
     std::vector<Bytes> packets;
-    std::unique_ptr<Arrivals> arrivals;  // Without them it counts no packets, like a gate of 0.5.0.
+    std::unique_ptr<Arrivals> arrivals;  // Without them it counts no packets.
   };
   struct Node {
     std::optional<Mapping> memory;
@@ -59,7 +60,7 @@ class BalancerRig {
       set.backends.push_back({backend_id(i), gate_at(i), 1, {}, 0, 1});
       gates.push_back({Channel(gate_at(i), keys_.control, i + 1)});
     }
-    set_ = sign_set(set, SigningKey{{6}});
+    set_ = sign_set(set, SigningKey{{6}}, config_);
     vouches_for = set_->version;
     for (size_t i = 0; i < balancer_count; ++i) config_.balancers.push_back(balancer_at(i));
     table_ = build_table(*set_);
@@ -84,7 +85,7 @@ class BalancerRig {
     BackendSet set = set_->set;
     set.backends.at(gate).state = state;
     set.backends.at(gate).changed_at = ++set.counter;
-    set_ = sign_set(set, SigningKey{{6}});
+    set_ = sign_set(set, SigningKey{{6}}, config_);
     vouches_for = set_->version;
     ASSERT_TRUE(exchange_.adopt(set_));
   }
@@ -227,7 +228,7 @@ class BalancerRig {
   void apply_censor(Bytes& datagram) const {
     Envelope envelope;
     Reader(datagram).read(envelope);
-    if (!censor || envelope.type != Status::type || upgrade::is_old(envelope.session)) return;
+    if (!censor || envelope.type != Status::type) return;
     Message message = peek(datagram).value().message;
     censor(std::get<Status>(message));
     datagram.resize(Knock::envelope_size);

@@ -3,7 +3,7 @@
 
 #include "balancer/balancer.hpp"
 #include "fleet/base/text.hpp"
-#include "fleet/upgrade/former_set.hpp"
+#include "lab/fleet/made_set.hpp"
 #include "os/files.hpp"
 
 namespace hover {

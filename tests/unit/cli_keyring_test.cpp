@@ -3,8 +3,9 @@
 #include <boost/algorithm/string.hpp>
 
 #include "daemon/controller/api/tokens.hpp"
+#include "fleet/records/copy.hpp"
 #include "fleet/set/backend_set.hpp"
-#include "fleet/upgrade/former_set.hpp"
+#include "lab/fleet/made_set.hpp"
 #include "os/http/certificates.hpp"
 #include "os/text_file.hpp"
 #include "unit/scratch_fleet.hpp"
@@ -23,7 +24,7 @@ struct Loaded {
     return std::ranges::count(node.control, other.node.control.front().bytes, &ControlKey::bytes) == 1;
   }
   [[nodiscard]] bool accepts_sets_of(const Loaded& other) const {
-    return load_set(store_set(*sign_set({}, other.signing)), node.set) != nullptr;
+    return sign_set({}, other.signing)->copy->head.open(node.set).has_value();
   }
 
   NodeKeys node;

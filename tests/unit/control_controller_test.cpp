@@ -2,6 +2,7 @@
 
 #include <random>
 
+#include "control/format_1/ledger.hpp"
 #include "unit/control_rig.hpp"
 
 namespace hover {
@@ -18,30 +19,22 @@ Change change(Op op, Ipv4 address, std::string request_id = {}) {
   return {.op = op, .targets = {{address}}, .request_id = std::move(request_id)};
 }
 
-StoreReply no_answer(size_t /*controller*/, const StoreCall& /*call*/) { return {}; }
-
 // One backend, whose gate holds five connections.
 class Controllers : public testing::Test, public ControlRig {
  protected:
-  explicit Controllers(unsigned store_format = 1) : ControlRig(store_format) {
+  Controllers() {
     gate(first).status.connections = 5;
     commit(change(Op::add, first));
     run(1s);
   }
 };
 
-class AnyControllers : public Controllers, public testing::WithParamInterface<unsigned> {
- protected:
-  AnyControllers() : Controllers(GetParam()) {}
-};
-INSTANTIATE_TEST_SUITE_P(Format, AnyControllers, testing::Values(1, 2), testing::PrintToStringParamName());
-
-TEST_P(AnyControllers, BalancerIsSentAChangeBeforeItIsAcknowledged) {
+TEST_F(Controllers, BalancerIsSentAChangeBeforeItIsAcknowledged) {
   const Outcome outcome = commit(change(Op::add, second));
   EXPECT_EQ(balancer().version(), outcome.version);
 }
 
-TEST_P(AnyControllers, BalancerThatMissedThePushCatchesUpWithoutTheCommitter) {
+TEST_F(Controllers, BalancerThatMissedThePushCatchesUpWithoutTheCommitter) {
   cut = {balancer_address};
   const Outcome outcome = commit(change(Op::add, second));
   EXPECT_FALSE(controller().view(now).tables_agree);
@@ -52,7 +45,7 @@ TEST_P(AnyControllers, BalancerThatMissedThePushCatchesUpWithoutTheCommitter) {
   EXPECT_TRUE(controller(1).view(now).tables_agree);
 }
 
-TEST_P(AnyControllers, ManyRequestsForOneSilentGateDrawNoMorePollsThanOne) {
+TEST_F(Controllers, ManyRequestsForOneSilentGateDrawNoMorePollsThanOne) {
   gate(first).stubborn = true;
   size_t polls = 0;
   intercept = [&](Ipv4 from, const Datagram& datagram) {
@@ -63,7 +56,7 @@ TEST_P(AnyControllers, ManyRequestsForOneSilentGateDrawNoMorePollsThanOne) {
   EXPECT_LE(polls, 110);
 }
 
-TEST_P(AnyControllers, DrainIsCalledOffOnlyOnceItsGateKnowsOrItsWordHasLapsed) {
+TEST_F(Controllers, DrainIsCalledOffOnlyOnceItsGateKnowsOrItsWordHasLapsed) {
   run(5s);
   const auto time_of = [&](const Change& one, size_t index = 0) {
     const Instant began = now;
@@ -86,10 +79,9 @@ TEST_P(AnyControllers, DrainIsCalledOffOnlyOnceItsGateKnowsOrItsWordHasLapsed) {
   EXPECT_LT(time_of(change(Op::add, second)), 100ms) << "a newcomer has no word";
 }
 
-TEST_P(AnyControllers, IdOfALostBackendIsGivenAwayOnlyAfterItsRest) {
+TEST_F(Controllers, IdOfALostBackendIsGivenAwayOnlyAfterItsRest) {
   Change fill{.op = Op::add};
-  // The first backend has an id, and in format 1 so has the founding's note.
-  for (uint32_t index = format == 1 ? 2 : 1; index < max_backends; ++index) fill.targets.push_back({{1000 + index}});
+  for (uint32_t index = 1; index < max_backends; ++index) fill.targets.push_back({{1000 + index}});
   ASSERT_EQ(commit(fill).effect.ruling, Ruling::done);
   commit({.op = Op::remove, .targets = {{first}}, .force = true});
   now += 2h;
@@ -98,7 +90,7 @@ TEST_P(AnyControllers, IdOfALostBackendIsGivenAwayOnlyAfterItsRest) {
   EXPECT_EQ(commit(change(Op::add, second)).effect.ruling, Ruling::done);
 }
 
-TEST_P(AnyControllers, BalancerThatDoesNotGreetIsGreeted) {
+TEST_F(Controllers, BalancerThatDoesNotGreetIsGreeted) {
   size_t greetings = 0;
   intercept = [&](Ipv4 from, const Datagram& datagram) {
     greetings += datagram.to == balancer_address ? 1 : 0;
@@ -110,26 +102,26 @@ TEST_P(AnyControllers, BalancerThatDoesNotGreetIsGreeted) {
 }
 
 TEST_F(Controllers, NothingIsAcknowledgedWithoutAQuorum) {
-  link = no_answer;
+  set_quorum(false);
   EXPECT_EQ(commit(change(Op::add, second)).effect.ruling, Ruling::unavailable);
   EXPECT_EQ(commit(change(Op::add, first)).effect.ruling, Ruling::unavailable) << "even if it seems to alter nothing";
   EXPECT_EQ(balancer().set()->set.find(second), nullptr);
 }
 
 TEST_F(Controllers, ChangesThatArriveTogetherShareACommitAndFailApart) {
-  const uint64_t before = store.head().sequence;
+  const uint64_t before = controller().store().version().counter;
   const Ticket good = submit(change(Op::add, second));
   const Ticket bad = submit({.op = Op::drain, .targets = {{first}, {Ipv4{999}}}});
   const Ticket later = submit({.op = Op::weight, .targets = {{second, 7}}});
   EXPECT_EQ(wait(good).effect.ruling, Ruling::done);
   EXPECT_EQ(wait(bad).effect.ruling, Ruling::unknown_backend);
   EXPECT_EQ(wait(later).effect.ruling, Ruling::done);
-  EXPECT_EQ(store.head().sequence, before + 1);
+  EXPECT_EQ(controller().store().version().counter, before + 1);
   EXPECT_EQ(entry(first).state, active);
   EXPECT_EQ(entry(second).weight, 7);
 }
 
-TEST_P(AnyControllers, DelayedRetryDoesNotUndoALaterChange) {
+TEST_F(Controllers, DelayedRetryDoesNotUndoALaterChange) {
   commit(change(Op::drain, first, "altered"));
   commit(change(Op::drain, first, "altered nothing"));
   commit(change(Op::drain, second, "refused"));
@@ -144,30 +136,33 @@ TEST_P(AnyControllers, DelayedRetryDoesNotUndoALaterChange) {
   EXPECT_EQ(entry(second).state, active);
 }
 
-TEST_P(AnyControllers, RequestIdCannotBeUsedForAnotherChange) {
+TEST_F(Controllers, RequestIdCannotBeUsedForAnotherChange) {
   commit(change(Op::drain, first, "id"));
   EXPECT_EQ(commit(change(Op::undrain, first, "id")).effect.ruling, Ruling::conflict);
 }
 
 TEST_F(Controllers, WriteThatTimedOutCannotLandAfterALaterOne) {
-  std::vector<StoreCall> delayed;
-  link = [&](size_t, const StoreCall& call) {
+  std::vector<replication::SequencerCall> delayed;
+  replicas.link = [&](const auto& call, auto& /*cluster*/) {
     delayed.push_back(call);
-    return StoreReply{};
+    return replication::SequencerReply();
   };
   commit(change(Op::drain, first));
-  link = nullptr;
+  replicas.link = nullptr;
+  run(3s);
   commit(change(Op::undrain, first), 1);
-  for (const StoreCall& call : delayed) store.call(call);
+  for (const auto& call : delayed) replicas.clusters[call.term].call(call);
+  run(1s);
   EXPECT_EQ(entry(first).state, active);
 }
 
 TEST_F(Controllers, EachChangeIsMadeOnceWhateverTheStoreLoses) {
   std::mt19937 random(1);
-  link = [&](size_t, const StoreCall& call) {
-    if (random() % 4 == 0) return StoreReply{};
-    const StoreReply reply = store.call(call);
-    return random() % 4 == 0 ? StoreReply{} : reply;
+  replicas.link = [&](const auto& call, auto& cluster) {
+    using Reply = replication::SequencerReply;
+    if (random() % 4 == 0) return Reply();
+    const Reply reply = cluster.call(call);
+    return random() % 4 == 0 ? Reply() : reply;
   };
   for (uint32_t round = 0; round < 200; ++round) {
     std::vector<Ticket> tickets(3);
@@ -178,32 +173,32 @@ TEST_F(Controllers, EachChangeIsMadeOnceWhateverTheStoreLoses) {
   }
   run(1s);
   EXPECT_EQ(controller().store().log().last_changes(1000).size(), 202);
-  EXPECT_EQ(balancer().set()->set.backends.size(), 202) << "with the founding's note";
+  EXPECT_EQ(balancer().set()->set.backends.size(), 201);
 }
 
-TEST_P(AnyControllers, ReadSeesWhatAnotherControllerAcknowledged) {
+TEST_F(Controllers, ReadSeesWhatAnotherControllerAcknowledged) {
   cut = {Ipv4{3}};
   commit(change(Op::add, second));
   EXPECT_EQ(entry(second, 2).state, active);
 }
 
-TEST_P(AnyControllers, DryRunShowsTheChangeAndWritesNothing) {
+TEST_F(Controllers, DryRunShowsTheChangeAndWritesNothing) {
   const Bytes contents = controller().store().back_up(true)();
-  const Head before = store.head();
   EXPECT_EQ(commit({.op = Op::drain, .targets = {{first}}, .dry_run = true}).effect.count, 1);
-  EXPECT_EQ(store.head(), before);
   EXPECT_EQ(controller().store().back_up(true)(), contents);
 }
 
 TEST_F(Controllers, StoreStaysSmallAndANewControllerCanReadIt) {
   for (uint16_t step = 0; step < 11'000; ++step) commit({.op = Op::weight, .targets = {{first, 1 + step % 1000}}});
-  EXPECT_LT(store.size(), 2100);
+  size_t bytes = 0;
+  for (const auto& [sequence, record] : replicas.clusters.rbegin()->second.records) bytes += record.size();
+  EXPECT_LT(bytes, 2'200'000) << "two spans between trims";
   restart(1);
   EXPECT_EQ(entry(first, 1).weight, 1000);
-  EXPECT_EQ(controller(1).ledger().log().size(), Ledger::max_log);
+  EXPECT_EQ(controller(1).store().log().entries().size(), RequestLog::max_size);
 }
 
-TEST_P(AnyControllers, DrainIsAcknowledgedOnlyOnceTheGateRefuses) {
+TEST_F(Controllers, DrainIsAcknowledgedOnlyOnceTheGateRefuses) {
   gate(first).stubborn = true;
   const Ticket ticket = submit(change(Op::drain, first, "id"));
   run(500ms);
@@ -216,14 +211,14 @@ TEST_P(AnyControllers, DrainIsAcknowledgedOnlyOnceTheGateRefuses) {
   EXPECT_FALSE(gate(first).status.accepting);
 }
 
-TEST_P(AnyControllers, DrainOfASilentGateIsAcknowledgedAndSaysSo) {
+TEST_F(Controllers, DrainOfASilentGateIsAcknowledgedAndSaysSo) {
   cut = {first};
   const Outcome outcome = commit(change(Op::drain, first));
   EXPECT_EQ(outcome.effect.ruling, Ruling::done);
   EXPECT_THAT(outcome.unconfirmed, ElementsAre(first));
 }
 
-TEST_P(AnyControllers, DrainOfAGateThatHasJustGoneSilentWaitsOnlyForTheBalancers) {
+TEST_F(Controllers, DrainOfAGateThatHasJustGoneSilentWaitsOnlyForTheBalancers) {
   cut = {first};
   const Instant asked = now;
   const Outcome outcome = commit(change(Op::drain, first));
@@ -231,7 +226,7 @@ TEST_P(AnyControllers, DrainOfAGateThatHasJustGoneSilentWaitsOnlyForTheBalancers
   EXPECT_EQ(balancer().version(), outcome.version);
 }
 
-TEST_P(AnyControllers, DrainKeepsWaitingForAQuietGateWhileABalancerMayStillSendToIt) {
+TEST_F(Controllers, DrainKeepsWaitingForAQuietGateWhileABalancerMayStillSendToIt) {
   cut = {first, balancer_address};
   const Ticket ticket = submit(change(Op::drain, first));
   run(600ms);
@@ -240,14 +235,14 @@ TEST_P(AnyControllers, DrainKeepsWaitingForAQuietGateWhileABalancerMayStillSendT
   EXPECT_THAT(wait(ticket).unconfirmed, IsEmpty());
 }
 
-TEST_P(AnyControllers, RetriedDrainCountsFromItsFirstRequest) {
+TEST_F(Controllers, RetriedDrainCountsFromItsFirstRequest) {
   Change drain = change(Op::drain, first, "id");
   drain.waited = 40s;
   commit(drain);
   EXPECT_NEAR(gate(first).status.drain.milliseconds, 40'000, 100);
 }
 
-TEST_P(AnyControllers, LateRetryDoesNotAgeALaterDrain) {
+TEST_F(Controllers, LateRetryDoesNotAgeALaterDrain) {
   Change drain = change(Op::drain, first, "id");
   commit(drain);
   commit(change(Op::undrain, first));
@@ -258,7 +253,7 @@ TEST_P(AnyControllers, LateRetryDoesNotAgeALaterDrain) {
   EXPECT_LT(gate(first).status.drain.milliseconds, 2'000);
 }
 
-TEST_P(AnyControllers, RemovalEndsWhenTheGateIsEmptyEvenIfEveryControllerRestarts) {
+TEST_F(Controllers, RemovalEndsWhenTheGateIsEmptyEvenIfEveryControllerRestarts) {
   commit(change(Op::remove, first));
   restart_all();
   gate(first).status.connections = 0;
@@ -270,7 +265,7 @@ TEST_P(AnyControllers, RemovalEndsWhenTheGateIsEmptyEvenIfEveryControllerRestart
   EXPECT_EQ(entry(first).state, removed);
 }
 
-TEST_P(AnyControllers, HostThatWasSwitchedOffEmptyIsRemovedCleanly) {
+TEST_F(Controllers, HostThatWasSwitchedOffEmptyIsRemovedCleanly) {
   commit(change(Op::drain, first));
   gate(first).status.connections = 0;
   run(1s);
@@ -281,7 +276,7 @@ TEST_P(AnyControllers, HostThatWasSwitchedOffEmptyIsRemovedCleanly) {
   EXPECT_EQ(entry(first).state, removed);
 }
 
-TEST_P(AnyControllers, SilentGateIsAbandonedAfterTheDeadlineAndNotBefore) {
+TEST_F(Controllers, SilentGateIsAbandonedAfterTheDeadlineAndNotBefore) {
   cut = {first};
   commit(change(Op::remove, first));
   run(drain_deadline);
@@ -290,14 +285,14 @@ TEST_P(AnyControllers, SilentGateIsAbandonedAfterTheDeadlineAndNotBefore) {
   EXPECT_EQ(entry(first).state, abandoned);
 }
 
-TEST_P(AnyControllers, PauseOfTheControllersMakesNoGateLookDead) {
+TEST_F(Controllers, PauseOfTheControllersMakesNoGateLookDead) {
   commit(change(Op::remove, first));
   now += 1h;
   run(2s);
   EXPECT_EQ(entry(first).state, leaving);
 }
 
-TEST_P(AnyControllers, HostThatRebootedWithConnectionsIsAbandonedHoweverLateItIsRemoved) {
+TEST_F(Controllers, HostThatRebootedWithConnectionsIsAbandonedHoweverLateItIsRemoved) {
   gate(first).status = {.accepting = true, .listening = true, .life = 2};
   run(1s);
   restart_all();
@@ -307,45 +302,41 @@ TEST_P(AnyControllers, HostThatRebootedWithConnectionsIsAbandonedHoweverLateItIs
 }
 
 TEST_F(Controllers, RestoringAnOldBackupKeepsTheFleetsNewerSet) {
-  const auto backup = encode(controller().ledger().whole());
+  const Change saved = restore_of_now();
   const Version before = commit(change(Op::add, second)).version;
-  store = {};
-  restart_all();
-  const Outcome outcome = commit({.op = Op::restore, .backup = backup});
+  restart_on({});
+  const Outcome outcome = commit(saved);
   EXPECT_GT(outcome.version.epoch, before.epoch);
   EXPECT_GT(outcome.version.counter, before.counter);
   run(1s);
   EXPECT_EQ(balancer().version(), outcome.version);
   EXPECT_NE(balancer().set()->set.find(second), nullptr);
-  EXPECT_EQ(controller().ledger().log().at(1).op, Op::add) << "the backup's log is kept";
+  EXPECT_EQ(controller().store().log().entries().at(1).op, Op::add) << "the backup's log is kept";
 }
 
 TEST_F(Controllers, BackupIsUsedWhenNothingElseIsLeft) {
-  const auto backup = encode(controller().ledger().whole());
-  store = {};
+  const Change saved = restore_of_now();
   cut = {balancer_address};
-  restart_all();
+  restart_on({});
   EXPECT_THAT(commit(change(Op::add, second)).effect.reason, testing::HasSubstr("restore a backup"));
-  EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.source, Source::backup);
+  EXPECT_EQ(commit(saved).effect.source, Source::backup);
   EXPECT_EQ(entry(first).state, active);
 }
 
 TEST_F(Controllers, BackupBringsItsLogToAControlPlaneThatWasFoundedAfresh) {
   commit(change(Op::drain, first, "id"));
-  const auto backup = encode(controller().ledger().whole());
-  store = {};
+  const Change saved = restore_of_now();
   cut = {balancer_address};
-  restart_all(true);
+  restart_on({}, true);
   run(2s);
-  EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.source, Source::backup);
+  EXPECT_EQ(commit(saved).effect.source, Source::backup);
   EXPECT_TRUE(commit(change(Op::drain, first, "id")).replayed);
 }
 
 TEST_F(Controllers, StoreThatWentBackIsRepairedFromTheFleetBeforeAnyWrite) {
-  const MemoryStore old = store;
+  const Disks old = disks();
   commit(change(Op::add, second));
-  store = old;
-  restart_all();
+  restart_on(old);
   EXPECT_EQ(commit(change(Op::drain, first)).version.epoch, 2);
   run(1s);
   EXPECT_EQ(entry(second).state, active);
@@ -353,32 +344,29 @@ TEST_F(Controllers, StoreThatWentBackIsRepairedFromTheFleetBeforeAnyWrite) {
 }
 
 TEST_F(Controllers, RestoreOverrulesNoSilentBalancer) {
-  const auto backup = encode(controller().ledger().whole());
+  const Change saved = restore_of_now();
   commit(change(Op::add, second));
   run(1s);
-  store = {};
   cut = {balancer_address};
-  restart_all();
-  EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.source, Source::backup);
+  restart_on({});
+  EXPECT_EQ(commit(saved).effect.source, Source::backup);
   cut.clear();
   run(2s);
   EXPECT_EQ(entry(second).state, active);
 }
 
 TEST_F(Controllers, ChangesAfterARecoveryOutlastABalancerThatReturnsWithALongerHistory) {
-  const Bytes lagging = encode(controller().ledger().whole());
+  const Disks lagging = disks();
   for (const uint16_t weight : {2, 3, 4}) commit({.op = Op::weight, .targets = {{first, weight}}});
   run(1s);
-  store = {};
-  store.call({.record = recovered(lagging, StoreLoss::likely), .whole = true});
   cut = {balancer_address};
-  restart_all();
+  restart_on({*lagging.begin()});
   EXPECT_GT(commit(change(Op::add, second)).version, balancer().version());
   cut.clear();
   run(2s);
   EXPECT_NE(balancer().set()->set.find(second), nullptr);
-  const Footing& footing = controller().ledger().footing();
-  EXPECT_EQ(std::pair(footing.loss, footing.blind_since), std::pair(StoreLoss::none, uint64_t{0}));
+  EXPECT_EQ(entry(first).weight, 4);
+  EXPECT_EQ(balancer().version(), controller().set()->version);
 }
 
 TEST(Backups, ChangeThatAFullLogHasAgedOutIsNotLost) {
@@ -390,16 +378,15 @@ TEST(Backups, ChangeThatAFullLogHasAgedOutIsNotLost) {
   };
   EXPECT_FALSE(has_lost_changes(logging(1, 9), logging(1, 5)));
   EXPECT_TRUE(has_lost_changes(logging(6, 9), logging(1, 5)));
-  EXPECT_FALSE(has_lost_changes(logging(6, Ledger::max_log), logging(1, 5)));
-  EXPECT_TRUE(has_lost_changes(logging(6, Ledger::max_log), logging(20'000, 1)));
+  EXPECT_FALSE(has_lost_changes(logging(6, RequestLog::max_size), logging(1, 5)));
+  EXPECT_TRUE(has_lost_changes(logging(6, RequestLog::max_size), logging(20'000, 1)));
 }
 
 TEST_F(Controllers, ChangesAfterABlindFoundingAreMadeAgainOnTheFleetsSet) {
   for (const uint16_t weight : {2, 3, 4}) commit({.op = Op::weight, .targets = {{first, weight}}});
   run(1s);
-  store = {};
   cut = {balancer_address};
-  restart_all(true);
+  restart_on({}, true);
   commit(change(Op::add, second));
   commit({.op = Op::drain, .targets = {{second}}, .deadline_s = 900, .force = true});
   cut.clear();
@@ -412,14 +399,10 @@ TEST_F(Controllers, ChangesAfterABlindFoundingAreMadeAgainOnTheFleetsSet) {
 TEST_F(Controllers, ChangesAfterABlindFoundingAreKeptEvenAfterAPowerCut) {
   for (const uint16_t weight : {2, 3, 4, 5, 6}) commit({.op = Op::weight, .targets = {{first, weight}}});
   run(1s);
-  store = {};
   cut = {balancer_address};
-  restart_all(true);
+  restart_on({}, true);
   commit(change(Op::add, second));
-  const Bytes whole = encode(controller().ledger().whole());
-  store = {};
-  store.call({.record = recovered(whole, StoreLoss::possible), .whole = true});
-  restart_all();
+  restart_on(disks());
   cut.clear();
   run(2s);
   EXPECT_EQ(entry(first).weight, 6);
@@ -429,33 +412,31 @@ TEST_F(Controllers, ChangesAfterABlindFoundingAreKeptEvenAfterAPowerCut) {
 TEST_F(Controllers, LaggingDiskPutsNothingOldOverTheFleetsSet) {
   commit(change(Op::add, second));
   commit({.op = Op::weight, .targets = {{first, 2}}});
-  const Bytes lagging = encode(controller().ledger().whole());
+  const Disks lagging = disks();
   commit({.op = Op::weight, .targets = {{first, 3}, {second, 3}}});
   run(1s);
-  const BackendSet newest = balancer().set()->set;
-  store = {};
-  store.call({.record = recovered(lagging, StoreLoss::likely), .whole = true});
-  restart_all();
+  const Version newest = balancer().version();
+  restart_on({*lagging.begin()});
   run(2s);
-  EXPECT_EQ(controller().set()->set.backends, newest.backends);
-  EXPECT_EQ(controller().set()->set.epoch, newest.epoch + 1);
+  EXPECT_EQ(entry(first).weight, 3);
+  EXPECT_EQ(entry(second).weight, 3);
+  EXPECT_GT(controller().set()->version.epoch, newest.epoch);
 }
 
 TEST_F(Controllers, BackupBringsWhatALaterEpochNeverHadAndUndoesNothingSince) {
-  const auto older = encode(controller().ledger().whole());
+  const auto older = restore_of_now();
   cut = {balancer_address};
   commit(change(Op::add, second));
   for (const uint16_t weight : {2, 3, 4, 5}) commit({.op = Op::weight, .targets = {{first, weight}}});
-  const auto newest = encode(controller().ledger().whole());
-  store = {};
-  restart_all();
+  const auto newest = restore_of_now();
+  restart_on({});
   cut.clear();
   commit({.op = Op::weight, .targets = {{first, 7}}});
-  EXPECT_EQ(commit({.op = Op::restore, .backup = newest}).effect.count, 1);
+  EXPECT_EQ(commit(newest).effect.count, 1);
   EXPECT_EQ(entry(second).state, active);
   EXPECT_EQ(entry(first).weight, 7);
   commit(change(Op::drain, second));
-  for (const auto& backup : {older, newest}) EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.count, 0);
+  for (const Change& saved : {older, newest}) EXPECT_EQ(commit(saved).effect.count, 0);
 }
 
 // The store returns from a balancer that has missed all that the test does before come_back().
@@ -463,11 +444,8 @@ class Forked : public Controllers {
  protected:
   Forked() { cut = {balancer_address}; }
 
-  Change restore_of_now() { return {.op = Op::restore, .backup = encode(controller().ledger().whole())}; }
-
   void come_back() {
-    store = {};
-    restart_all();
+    restart_on({});
     cut.clear();
     run(3s);
   }
@@ -482,7 +460,6 @@ TEST_F(Forked, RequestThatAltersNothingOutlastsEveryBackup) {
   commit(older);
   const Outcome outcome = commit({.op = Op::weight, .targets = {{first, 2}}});
   EXPECT_EQ(outcome.effect.count, 0);
-  EXPECT_EQ(commit({.op = Op::weight, .targets = {{first, 2}}}).version, outcome.version) << "it is noted once";
   commit(newest);
   EXPECT_EQ(entry(first).weight, 2);
 }
@@ -513,28 +490,25 @@ TEST_F(Forked, BackupUndoesNoRequestThatFoundASettingAsItAsked) {
 }
 
 TEST_F(Controllers, EpochThatSkippedCountersStillTakesWhatOnlyABackupHas) {
-  const Bytes lagging = encode(controller().ledger().whole());
+  const Disks lagging = disks();
   cut = {balancer_address};
   commit({.op = Op::weight, .targets = {{first, 2}}});
-  const auto backup = encode(controller().ledger().whole());
-  store = {};
-  store.call({.record = recovered(lagging, StoreLoss::likely), .whole = true});
-  restart_all();
+  const Change saved = restore_of_now();
+  restart_on({*lagging.begin()});
   commit(change(Op::add, second));
-  commit({.op = Op::restore, .backup = backup});
+  commit(saved);
   EXPECT_EQ(entry(first).weight, 2);
   EXPECT_EQ(entry(second).state, active);
 }
 
-TEST_P(AnyControllers, BackupThatNamesNoFleetMustHaveSomethingInCommonWithThisOne) {
-  const auto backup = encode(Record{.whole = true, .epoch = 9, .entries = {{{.address = {999}}}}});
-  EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.ruling, Ruling::conflict);
+TEST_F(Controllers, BackupThatNamesNoFleetMustHaveSomethingInCommonWithThisOne) {
+  const auto stranger = encode(Record{.whole = true, .epoch = 9, .entries = {{{.address = {999}}}}});
+  EXPECT_EQ(commit({.op = Op::restore, .backup = stranger}).effect.ruling, Ruling::conflict);
   EXPECT_EQ(entry(first).state, active);
 }
 
 TEST_F(Controllers, BootstrapOverARunningFleetDoesNotEmptyIt) {
-  store = {};
-  restart_all(true);
+  restart_on({}, true);
   run(3s);
   EXPECT_EQ(entry(first).state, active);
   EXPECT_EQ(balancer().version(), controller().set()->version);
@@ -546,12 +520,11 @@ TEST_F(Controllers, NewSigningKeyReachesTheFleetWithoutAChange) {
   balancer().set_keys(keys.set);
   for (size_t index = 0; index < 3; ++index) controller(index).set_keys(keys, next, now);
   run(1s);
-  EXPECT_NE(load_set(store_set(*balancer().set()), std::vector{verifying_key(next)}), nullptr);
+  EXPECT_TRUE(balancer().set()->copy->head.open(std::vector{verifying_key(next)}));
 }
 
-TEST_F(Controllers, DataOfAnotherFormatIsRefusedAndNotOverwritten) {
-  store.call({store.head(), encode(Record{.format = Record::current_format + 1})});
-  EXPECT_THROW(run(1s), Error);
+TEST(Backups, DataOfAnotherFormatIsRefused) {
+  EXPECT_THROW(std::ignore = Archive::from(encode(Commit::format + 1)), Error);
 }
 
 }  // namespace

@@ -3,7 +3,6 @@
 #include <random>
 
 #include "control/changes/draft.hpp"
-#include "control/upgrade/roster.hpp"
 #include "fleet/base/text.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "unit/edits.hpp"
@@ -21,49 +20,6 @@ std::vector<Target> targets(uint32_t from, size_t count) {
   std::vector<Target> all(count);
   for (Target& target : all) target.address = {from++};
   return all;
-}
-
-Change any_change(std::mt19937& random) {
-  const auto draw = [&](uint32_t choices) { return static_cast<uint16_t>(random() % choices); };
-  constexpr std::array ops = {Op::add,    Op::add,   Op::drain,  Op::undrain, Op::weight,
-                              Op::remove, Op::apply, Op::stamps, Op::settings};
-  Change change{.op = ops.at(draw(ops.size())), .stamps = draw(2) == 0, .force = draw(3) == 0};
-  if (change.op == Op::settings) {
-    change.settings = {.ipv4 = parse_address(draw(4) == 0 ? "192.0.2.1" : "192.0.2.2"),
-                       .drain_deadline_s = 1 + draw(2),
-                       .add_ports = {static_cast<uint16_t>(1 + draw(24))},
-                       .remove_ports = {static_cast<uint16_t>(1 + draw(24))}};
-    std::erase(change.settings.remove_ports, change.settings.add_ports[0]);
-  }
-  if ((change.op == Op::drain || change.op == Op::remove) && draw(3) == 0) change.deadline_s = 1 + draw(3);
-  for (uint32_t address = 1; address <= 5 && change.op != Op::stamps && change.op != Op::settings; ++address) {
-    if ((draw(4) == 0) == (change.op == Op::apply)) continue;
-    Target& target = change.targets.emplace_back(Target{{address}});
-    if (change.op == Op::weight || draw(2) == 0) target.weight = 1 + draw(3);
-    if (change.op == Op::apply && draw(3) == 0) target.state = draw(2) == 0 ? active : draining;
-  }
-  return change;
-}
-
-TEST_F(Edits, EveryRequestIsAnsweredAsInFormat1) {
-  const Change first_settings{.op = Op::settings, .settings = {.ipv4 = parse_address("192.0.2.2"), .add_ports = {443}}};
-  for (uint32_t seed = 0; seed < 20; ++seed) {
-    found();
-    Roster twin;
-    std::mt19937 random(seed);
-    for (uint64_t step = 1; step < 500; ++step) {
-      Change change = step == 1 ? first_settings : any_change(random);
-      // The one difference: a port that is removed again is dated anew, and so is the last to lose its place.
-      for (const uint16_t port : settings_in(twin.set).value_or(ServiceSettings{}).removed_ports) {
-        std::erase(change.settings.remove_ports, port);
-      }
-      const Effect expected = apply_change(twin, change, step);
-      const Effect effect = ask(change);
-      ASSERT_EQ(effect.reason, expected.reason) << "seed " << seed << ", step " << step;
-      ASSERT_EQ(encode(effect), encode(expected))
-          << "seed " << seed << ", step " << step << ": " << to_string(change.op);
-    }
-  }
 }
 
 TEST_F(Edits, ChangeToOneOf20000MembersInAThousandServicesWritesOnlyItself) {

@@ -35,10 +35,8 @@ class GateHistory : public testing::Test, public ControlRig {
 
   // The store comes back from the balancer while the gate is out of reach.
   void lose_store() {
-    store = {};
-    restart_all();
     cut = {backend};
-    run(3s);
+    restart_on({});
   }
 
   BackendState state_at_gate() {
@@ -48,17 +46,16 @@ class GateHistory : public testing::Test, public ControlRig {
   }
 
   // The id that a restore gives the backend, after a founding that gave it another. The balancer is silent throughout.
-  BackendId id_after_blind_restore(bool drains) {
+  BackendId id_after_blind_restore() {
     for (const uint16_t weight : {2, 3, 4, 5, 6, 7}) change(Op::weight, other, weight);
-    const auto backup = encode(controller().ledger().whole());
-    store = {};
-    restart_all(true);
+    const Change saved = restore_of_now();
+    restart_on({}, true);
     member_.emplace(backend, fleet, keys, channel_, ByteView{}, 2, 2, now);
     change(Op::add, other);
     change(Op::add, backend);
-    if (drains) change(Op::drain, backend);
+    change(Op::drain, backend);
     founded_id = entry(backend).id;
-    EXPECT_EQ(commit({.op = Op::restore, .backup = backup}).effect.source, Source::backup);
+    EXPECT_EQ(commit(saved).effect.source, Source::backup);
     return entry(backend).id;
   }
 
@@ -84,7 +81,7 @@ class GateHistory : public testing::Test, public ControlRig {
 };
 
 TEST_F(GateHistory, GateOfALaterEpochIsHeardAndThenObeys) {
-  for (int restores = 0; restores < 3; ++restores) commit({.op = Op::restore, .force = true});
+  for (int restores = 0; restores < 3; ++restores) commit(restore_of_now());
   change(Op::weight, other, 5);
   change(Op::weight, backend, 7);
   lose_store();
@@ -103,14 +100,8 @@ TEST_F(GateHistory, GateThatFetchesLateCausesNoNewEpoch) {
 
 TEST_F(GateHistory, BlindRestoreKeepsTheIdOfAGateThatHasTakenClients) {
   accepts = true;
-  const BackendId id = id_after_blind_restore(true);
+  const BackendId id = id_after_blind_restore();
   EXPECT_EQ(id, founded_id);
-}
-
-TEST_F(GateHistory, BlindRestoreGivesTheBackupsIdToAGateThatHasNot) {
-  const BackendId saved_id = entry(backend).id;
-  EXPECT_EQ(id_after_blind_restore(false), saved_id);
-  EXPECT_NE(founded_id, saved_id);
 }
 
 }  // namespace

@@ -17,7 +17,7 @@ constexpr Door mqtt{1883};
 // Two backends that serve HTTPS, one of which serves MQTT too.
 class Doors : public testing::Test, public ControlRig {
  protected:
-  Doors() : ControlRig(2) {
+  Doors() {
     gate(web).checkup = {.release = "9.9", .ailments = {{mqtt, Ill::no_listener}}};
     gate(both).checkup = {.release = "9.9"};
     commit({.op = Op::settings, .settings = {.ipv4 = parse_address("192.0.2.10"), .add_ports = {443, 1883}}});

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "control/commits/record_keeper.hpp"
+#include "control/commits/keeper.hpp"
 #include "support/memory_replicas.hpp"
 
 namespace hover {
@@ -10,12 +10,12 @@ namespace {
 TEST(Keeper, OwnCommitDoesNotConfirmALaterRead) {
   const std::vector<Ipv4> addresses = {{1}, {2}};
   replication::MemoryReplicas rig;
-  std::deque<RecordKeeper> keepers;
+  std::deque<Keeper> keepers;
   for (const Ipv4 address : addresses) {
     keepers.emplace_back(Replica::Options{address, addresses, true, address.value}, SavedCopy{}, std::nullopt);
     rig.hosts[address].replica = &keepers.back().replica();
   }
-  RecordKeeper& keeper = keepers.front();
+  Keeper& keeper = keepers.front();
   Instant now = Instant{} + 1h;
   const auto run = [&](Duration duration) {
     for (const Instant end = now + duration; now < end; keeper.tick({.settled = true}, now)) rig.turn(now += 10ms);

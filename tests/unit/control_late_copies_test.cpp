@@ -15,19 +15,17 @@ void lose_an_add(ControlRig& rig, const std::function<Bytes()>& backup) {
   rig.run(1s);
   rig.cut = {ControlRig::balancer_address};
   for (auto& [address, host] : rig.replicas.hosts) host.disk = {};
-  rig.format = 2;
   rig.restart_all(true);
   rig.run(3s);
   ASSERT_EQ(rig.commit({.op = Op::restore, .backup = backup(), .backup_is_ours = true}).effect.ruling, Ruling::done);
   rig.cut.clear();
-  rig.each_step = [&] { rig.balancer().offer(rig.fleet.controllers, {}, rig.now); };
   rig.run(30s);
   EXPECT_EQ(rig.balancer().version(), rig.controller().store().version());
   EXPECT_FALSE(rig.balancer().has_offers());
 }
 
-TEST(LateCopies, SetOfFormat1IsImportedAndJoinedIn) {
-  ControlRig rig(1);
+TEST(LateCopies, OneIsJoinedIn) {
+  ControlRig rig;
   rig.commit({.targets = {{first}}});
   lose_an_add(rig, rig.controller().store().back_up(true));
   EXPECT_EQ(rig.entry(first).state, BackendState::active);
@@ -35,7 +33,7 @@ TEST(LateCopies, SetOfFormat1IsImportedAndJoinedIn) {
 }
 
 TEST(LateCopies, OneFromBeforeTheHorizonIsRefusedAndNamed) {
-  ControlRig rig(2);
+  ControlRig rig;
   lose_an_add(rig, [&] {
     const uint64_t horizon = rig.controller().set()->copy->records.latest().clock;
     return Archive{1, 1, Records().with({fleet_key().row({.horizon = {horizon, {horizon}}})})}.whole();
@@ -45,7 +43,7 @@ TEST(LateCopies, OneFromBeforeTheHorizonIsRefusedAndNamed) {
 }
 
 TEST(LateRequests, OneThatWaitedForAControllersStartIsRefusedOnlyIfItUndoesAnother) {
-  ControlRig rig(2);
+  ControlRig rig;
   rig.commit({.targets = {{first}, {second}}});
   rig.run(3s);
   const Instant sent = rig.now;
@@ -60,7 +58,7 @@ TEST(LateRequests, OneThatWaitedForAControllersStartIsRefusedOnlyIfItUndoesAnoth
 }
 
 TEST(LateCopies, TheSetFollowsTheIdThatAGateStampsWith) {
-  ControlRig rig(2);
+  ControlRig rig;
   rig.commit({.targets = {{first}}});
   const BackendId own = rig.entry(first).id;
   for (const BackendId stamped : {backend_id(9), own}) {

@@ -8,7 +8,6 @@
 
 #include "control/controller.hpp"
 #include "support/memory_replicas.hpp"
-#include "support/memory_store.hpp"
 
 namespace hover {
 
@@ -27,19 +26,14 @@ class ControlRig {
     std::optional<GateFindings> findings;
   };
 
-  using StoreLink = std::function<StoreReply(size_t controller, const StoreCall&)>;
-
-  explicit ControlRig(unsigned store_format = 1) : format(store_format) {
+  ControlRig() {
     restart_all(true);
     run(2s);
   }
 
   FleetConfig fleet{.drain_deadline = drain_deadline, .controllers = {{1}, {2}, {3}}, .balancers = {balancer_address}};
   NodeReport report;  // The balancer's.
-  unsigned format;
   replication::MemoryReplicas replicas;
-  MemoryStore store;  // In format 1.
-  StoreLink link;     // Stands between the controllers and the store, if set.
   // Sees each datagram first, and returns true to keep it. So a test can add nodes of its own.
   std::function<bool(Ipv4 from, const Datagram&)> intercept;
   std::function<void()> each_step;
@@ -57,17 +51,35 @@ class ControlRig {
   void restart(size_t index, bool bootstrap = false) {
     const Ipv4 address = fleet.controllers[index];
     const ControlKey key{{5}};
-    std::optional<Controller::Store> own;
     replicas.stop(address);
-    if (format == 2)
-      own = {{address, fleet.controllers, bootstrap, ++seed_, key}, replicas.hosts[address].disk.load(key)};
-    controllers_.at(index) = std::make_unique<Controller>(
-        Controller::Options{address, fleet, keys, signing, bootstrap, ++seed_}, now, std::move(own));
-    replicas.hosts[address].replica = controller(index).replica();
+    Controller::Store own{{address, fleet.controllers, bootstrap, ++seed_, key},
+                          replicas.hosts[address].disk.load(key)};
+    controllers_.at(index) =
+        std::make_unique<Controller>(Controller::Options{address, fleet, keys, signing, ++seed_}, now, std::move(own));
+    replicas.hosts[address].replica = &controller(index).replica();
   }
 
   void restart_all(bool bootstrap = false) {
     for (size_t index = 0; index < controllers_.size(); ++index) restart(index, bootstrap);
+  }
+
+  [[nodiscard]] Bytes backup() { return controller().store().back_up(true)(); }
+  [[nodiscard]] Change restore_of_now() { return {.op = Op::restore, .backup = backup(), .backup_is_ours = true}; }
+
+  using Disks = std::map<Ipv4, Bytes>;
+  [[nodiscard]] Disks disks() const {
+    Disks files;
+    for (const auto& [address, host] : replicas.hosts) files[address] = host.disk.file;
+    return files;
+  }
+  // Every controller restarts after a power cut, on its disk in `files` or else on an empty one.
+  void restart_on(Disks files, bool bootstrap = false) {
+    for (auto& [address, host] : replicas.hosts) host.disk = {std::move(files[address])};
+    restart_all(bootstrap);
+    run(3s);
+  }
+  void set_quorum(bool stands) {
+    for (auto& [address, host] : replicas.hosts) host.cut_off = !stands;
   }
 
   Ticket submit(Change change, size_t index = 0) {
@@ -98,8 +110,6 @@ class ControlRig {
     for (int turn = 0; turn < 6; ++turn) replicas.turn(now);  // Enough for one commit.
     for (size_t index = 0; index < controllers_.size(); ++index) {
       Controller& one = controller(index);
-      if (const auto call = format == 1 ? one.poll_store(now, 0) : std::nullopt)
-        one.handle_store(link ? link(index, *call) : store.call(*call), now);
       one.tick(now);
       const Ipv4 address{static_cast<uint32_t>(index + 1)};
       for (const Datagram& datagram : one.take_datagrams()) deliver(address, datagram);
@@ -110,6 +120,7 @@ class ControlRig {
       channel_.send(address, Status{.report = report});
     }
     exchange_.tick(now);
+    exchange_.offer(fleet.controllers, {}, now);
     if (each_step) each_step();
     for (const Datagram& datagram : channel_.take_outgoing()) deliver(balancer_address, datagram);
     for (auto& [address, puppet] : gates_) {

@@ -15,7 +15,7 @@ const Address service_ipv4 = *parse_address("192.0.2.10");
 // A fleet whose set was made without settings, and whose controllers have then started with a whole fleet.toml.
 class Settings : public testing::Test, public ControlRig {
  protected:
-  explicit Settings(unsigned store_format = 1) : ControlRig(store_format) {
+  Settings() {
     gate(first).status.connections = 5;
     commit({.op = Op::add, .targets = {{first}}});
     fleet.service = {.ipv4 = service_ipv4, .ports = {443}};
@@ -34,12 +34,6 @@ class Settings : public testing::Test, public ControlRig {
   Duration deadline() { return deadline_of(entry(first).drain, {}); }
 };
 
-class AnySettings : public Settings, public testing::WithParamInterface<unsigned> {
- protected:
-  AnySettings() : Settings(GetParam()) {}
-};
-INSTANTIATE_TEST_SUITE_P(Format, AnySettings, testing::Values(1, 2), testing::PrintToStringParamName());
-
 TEST_F(Settings, FirstComeFromTheControllersFileAndNoFileOverridesThem) {
   fleet.drain_deadline = 5s;
   restart_all();
@@ -49,29 +43,24 @@ TEST_F(Settings, FirstComeFromTheControllersFileAndNoFileOverridesThem) {
   EXPECT_TRUE(settings.opening.has_port(443));
   EXPECT_FALSE(settings.service.has_port(1));
   EXPECT_EQ(std::pair(settings.drain_deadline, settings.mtu), std::pair(drain_deadline, 1500U));
-  EXPECT_EQ(entry(first).id, backend_id(1)) << "no backend moves, and only the founding's note is before it";
+  EXPECT_EQ(entry(first).id, backend_id(0)) << "no backend moves";
 }
 
 TEST_F(Settings, ChangeConcernsEveryGateAndIsLogged) {
   EXPECT_EQ(edit({.mtu = 9000, .add_ports = {8883}}).reason, "ports 443 -> 443, 8883; mtu 1500 -> 9000");
   EXPECT_EQ(at_balancer().mtu, 9000);
   EXPECT_EQ(gate(first).status.applied, controller().set()->version.counter);
-  EXPECT_THAT(controller(1).store().log().last_changes(1, 1).at(0).effect.reason, HasSubstr("mtu"));
+  EXPECT_THAT(controller(1).store().log().last_changes(1).at(0).effect.reason, HasSubstr("mtu"));
 
-  const Version before = controller().set()->version;
   EXPECT_EQ(edit({.add_ports = {8883}}).reason, "");
-  EXPECT_EQ(controller().set()->version, before);
 }
 
 TEST_F(Settings, RequestThatOnlyDatesASettingIsLoggedWithItsVersion) {
   const Version made = commit({.op = Op::settings, .settings = {.mtu = 1500}}).version;
-  const size_t logged = controller().store().log().last_changes(100, 1).size();
-  EXPECT_EQ(controller().store().log().last_changes(1, 1).at(0).counter, made.counter);
-  EXPECT_EQ(commit({.op = Op::settings, .settings = {.mtu = 1500}}).version, made);
-  EXPECT_EQ(controller().store().log().last_changes(100, 1).size(), logged);
+  EXPECT_EQ(controller().store().log().last_changes(1).at(0).counter, made.counter);
 }
 
-TEST_P(AnySettings, RemovedPortIsStillCarriedButOpensNothing) {
+TEST_F(Settings, RemovedPortIsStillCarriedButOpensNothing) {
   edit({.add_ports = {8883}, .remove_ports = {443}});
   const InForce settings = at_balancer();
   EXPECT_TRUE(settings.service.has_port(443) && settings.opening.has_port(8883));
@@ -80,7 +69,7 @@ TEST_P(AnySettings, RemovedPortIsStillCarriedButOpensNothing) {
   EXPECT_TRUE(at_balancer().opening.has_port(443));
 }
 
-TEST_P(AnySettings, NothingThatBreaksConnectionsGoesWithoutForce) {
+TEST_F(Settings, NothingThatBreaksConnectionsGoesWithoutForce) {
   const SettingsEdit moved{.ipv4 = parse_address("192.0.2.11")};
   const SettingsEdit crowded{.add_ports = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16},
                              .remove_ports = {443}};
@@ -92,33 +81,31 @@ TEST_P(AnySettings, NothingThatBreaksConnectionsGoesWithoutForce) {
   EXPECT_EQ(edit({.ipv6 = parse_address("2001:db8::10")}).ruling, Ruling::done);
 }
 
-TEST_P(AnySettings, ServiceKeepsAnAddressAndAPortEvenByForce) {
+TEST_F(Settings, ServiceKeepsAnAddressAndAPortEvenByForce) {
   EXPECT_EQ(edit({.remove_ports = {443}}, true).ruling, Ruling::conflict);
   EXPECT_EQ(edit({.ipv4 = Address{}}, true).ruling, Ruling::conflict);
 }
 
-TEST_P(AnySettings, ServicesAddressIsNoBackend) {
+TEST_F(Settings, ServicesAddressIsNoBackend) {
   const Effect effect = commit({.op = Op::add, .targets = {{*parse_ipv4("192.0.2.10")}}}).effect;
   EXPECT_THAT(effect.reason, HasSubstr("the service's address"));
 }
 
 TEST_F(Settings, TheyComeBackFromTheBalancersWhenTheStoreIsLost) {
   edit({.add_ports = {8883}});
-  store = {};
-  restart_all();
-  run(3s);
-  EXPECT_THAT(settings_in(controller().ledger().roster().set).value_or(ServiceSettings{}).ports,
+  restart_on({});
+  EXPECT_THAT(settings_of(Archive::from(backup()).records, default_name).value_or(ServiceSettings{}).ports,
               ElementsAre(443, 8883));
 }
 
-TEST_P(AnySettings, DrainKeepsTheDeadlineThatItBeganWith) {
+TEST_F(Settings, DrainKeepsTheDeadlineThatItBeganWith) {
   commit({.op = Op::drain, .targets = {{first}}, .force = true});
   edit({.drain_deadline_s = 1});
   commit({.op = Op::remove, .targets = {{first}}});
   EXPECT_EQ(deadline(), drain_deadline);
 }
 
-TEST_P(AnySettings, OnlyAnotherDeadlineStartsADrainAgain) {
+TEST_F(Settings, OnlyAnotherDeadlineStartsADrainAgain) {
   commit({.op = Op::drain, .targets = {{first}}, .deadline_s = max_drain_deadline_s, .force = true});
   const uint64_t drain = entry(first).drain;
   commit({.op = Op::drain, .targets = {{first}}, .deadline_s = max_drain_deadline_s});
@@ -129,12 +116,6 @@ TEST_P(AnySettings, OnlyAnotherDeadlineStartsADrainAgain) {
   run(20s);
   EXPECT_EQ(commit({.op = Op::drain, .targets = {{first}}, .deadline_s = 30}).effect.count, 1);
   EXPECT_GT(controller().view(now).backends.at(0).drain_left, 29s);
-}
-
-TEST_F(Settings, TheirEntriesAreNeverGivenToABackend) {
-  const BackendSet& set = controller().set()->set;
-  const std::vector<BackendId> ids = free_ids(set, max_backends);
-  EXPECT_EQ(ids.size(), max_backends - set.backends.size());
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 #include "control/changes/draft.hpp"
 #include "control/drain/permit_scope.hpp"
 #include "fleet/messages/closing_services.hpp"
+#include "fleet/records/assembly.hpp"
 #include "gate/standing.hpp"
 #include "unit/control_rig.hpp"
 
@@ -15,7 +16,7 @@ constexpr Ipv4 backend{1000};
 const std::vector<Ipv4> controllers = {{1}, {2}, {3}};
 const std::vector<Ipv4> relays = {{31}, {32}, {33}};
 
-class Word : public testing::TestWithParam<unsigned>, public ControlRig {
+class Word : public testing::Test, public ControlRig {
  protected:
   struct Host {
     Host(Word& rig, Ipv4 address, ByteView stored, uint64_t life)
@@ -40,7 +41,7 @@ class Word : public testing::TestWithParam<unsigned>, public ControlRig {
     Uplink uplink;
   };
 
-  Word() : ControlRig(GetParam()) {
+  Word() {
     intercept = [this](Ipv4 from, const Datagram& datagram) { return carry(from, datagram); };
     each_step = [this] { step_nodes(); };
     for (const Ipv4 address : relays) relay_nodes.try_emplace(address, *this, address);
@@ -61,11 +62,6 @@ class Word : public testing::TestWithParam<unsigned>, public ControlRig {
     for (const auto& [address, one] : hosts) change.targets.push_back({address});
     ASSERT_EQ(commit(change).effect.ruling, Ruling::done);
     run(1s);
-  }
-
-  void set_quorum(bool stands) {
-    link = stands ? StoreLink() : [](size_t, const StoreCall&) { return StoreReply{}; };
-    for (auto& [address, one] : replicas.hosts) one.cut_off = !stands;
   }
 
   void separate(Ipv4 node, const std::vector<Ipv4>& others) {
@@ -134,12 +130,9 @@ class Word : public testing::TestWithParam<unsigned>, public ControlRig {
   std::multimap<Instant, std::pair<Ipv4, Datagram>> in_flight_;
 };
 
-INSTANTIATE_TEST_SUITE_P(Format, Word, testing::Values(1, 2), testing::PrintToStringParamName());
-
 class DatedWord : public Word {};
-INSTANTIATE_TEST_SUITE_P(Format, DatedWord, testing::Values(2), testing::PrintToStringParamName());
 
-TEST_P(DatedWord, StoreThatHasLostABackendsReturnGivesNoneAndFetchesTheGatesCopy) {
+TEST_F(DatedWord, StoreThatHasLostABackendsReturnGivesNoneAndFetchesTheGatesCopy) {
   commit({.op = Op::remove, .targets = {{backend}}, .force = true});
   run(1s);
   const auto earlier = replicas.hosts;
@@ -166,7 +159,7 @@ TEST_P(DatedWord, StoreThatHasLostABackendsReturnGivesNoneAndFetchesTheGatesCopy
   EXPECT_EQ(entry(backend).state, BackendState::active);
 }
 
-TEST_P(Word, GateClosesJustAfterTheDeadlineAndKeepsItsWordFresh) {
+TEST_F(Word, GateClosesJustAfterTheDeadlineAndKeepsItsWordFresh) {
   change(Op::drain);
   run(drain_deadline - 2s);
   EXPECT_FALSE(host().closed);
@@ -175,7 +168,7 @@ TEST_P(Word, GateClosesJustAfterTheDeadlineAndKeepsItsWordFresh) {
   for (const Instant end = now + 10s; now < end; step()) ASSERT_TRUE(host().member.must_close(now));
 }
 
-TEST_P(Word, UndrainAcrossAPartitionEndsNoConnection) {
+TEST_F(Word, UndrainAcrossAPartitionEndsNoConnection) {
   change(Op::drain, 10);
   for (const Ipv4 node : {backend, relays[0]}) separate(node, {{1}, {2}, {3}, relays[1], relays[2]});
   change(Op::undrain);
@@ -184,7 +177,7 @@ TEST_P(Word, UndrainAcrossAPartitionEndsNoConnection) {
   EXPECT_FALSE(host().closed);
 }
 
-TEST_P(Word, GateThatOnlyStaleBalancersPollAsksSeldomAndLearnsOfItsRemoval) {
+TEST_F(Word, GateThatOnlyStaleBalancersPollAsksSeldomAndLearnsOfItsRemoval) {
   separate(backend, controllers);
   run(35s);
   EXPECT_FALSE(host().closed);
@@ -196,7 +189,7 @@ TEST_P(Word, GateThatOnlyStaleBalancersPollAsksSeldomAndLearnsOfItsRemoval) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_P(Word, OldDiskRevivesADrainButEndsNoConnection) {
+TEST_F(Word, OldDiskRevivesADrainButEndsNoConnection) {
   change(Op::drain, 5);
   const Bytes old = host().disk;
   change(Op::undrain);
@@ -208,7 +201,7 @@ TEST_P(Word, OldDiskRevivesADrainButEndsNoConnection) {
   EXPECT_FALSE(host().closed);
 }
 
-TEST_P(Word, ControllerWithoutAQuorumGivesNone) {
+TEST_F(Word, ControllerWithoutAQuorumGivesNone) {
   change(Op::drain, 5);
   run(3900ms);
   set_quorum(false);
@@ -219,7 +212,7 @@ TEST_P(Word, ControllerWithoutAQuorumGivesNone) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_P(Word, ItComesThroughAChainOfBalancers) {
+TEST_F(Word, ItComesThroughAChainOfBalancers) {
   change(Op::drain, 5);
   separate(backend, {{1}, {2}, {3}, relays[1], relays[2]});
   separate(relays[0], {{1}, {2}, {3}, relays[2]});
@@ -228,7 +221,7 @@ TEST_P(Word, ItComesThroughAChainOfBalancers) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_P(Word, ItGoesRoundEveryLaggedNode) {
+TEST_F(Word, ItGoesRoundEveryLaggedNode) {
   change(Op::drain, 5);
   separate(backend, {relays[1], relays[2]});
   lag = {{backend, 5s}, {relays[0], 5s}, {relays[1], 5s}};
@@ -236,7 +229,7 @@ TEST_P(Word, ItGoesRoundEveryLaggedNode) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_P(Word, ItIsGoodForThreeSecondsFromTheAskingHoweverLateItComes) {
+TEST_F(Word, ItIsGoodForThreeSecondsFromTheAskingHoweverLateItComes) {
   change(Op::drain, 5);
   separate(backend, relays);
   lag[backend] = word_life;
@@ -248,7 +241,7 @@ TEST_P(Word, ItIsGoodForThreeSecondsFromTheAskingHoweverLateItComes) {
   EXPECT_TRUE(host().closed);
 }
 
-TEST_P(Word, RelayCanNeitherForgeNorReplayIt) {
+TEST_F(Word, RelayCanNeitherForgeNorReplayIt) {
   change(Op::drain, 5);
   run(6s);
   const DrainStands genuine = words.at(0);
@@ -267,7 +260,7 @@ TEST_P(Word, RelayCanNeitherForgeNorReplayIt) {
   EXPECT_TRUE(host().closed) << "the same way, with the key";
 }
 
-TEST_P(Word, GateWithAShorterDeadlineInItsOwnFileGetsNone) {
+TEST_F(Word, GateWithAShorterDeadlineInItsOwnFileGetsNone) {
   fleet.drain_deadline = 5s;
   boot(backend);
   change(Op::drain);
@@ -275,43 +268,41 @@ TEST_P(Word, GateWithAShorterDeadlineInItsOwnFileGetsNone) {
   EXPECT_FALSE(host().closed);
 }
 
-TEST_P(Word, GateThatHoldsNothingDoesNotAsk) {
+TEST_F(Word, GateThatHoldsNothingDoesNotAsk) {
   host().has_connections = false;
   change(Op::drain, 1);
   run(5s);
   EXPECT_THAT(questions, testing::IsEmpty());
 }
 
-// Only format 1's store lets a test count its reads.
-class CountedWord : public Word {};
-INSTANTIATE_TEST_SUITE_P(Format, CountedWord, testing::Values(1), testing::PrintToStringParamName());
-
-TEST_P(CountedWord, EighteenHundredGatesShareAFewReads) {
+TEST_F(Word, EighteenHundredGatesShareAFewReads) {
   for (uint32_t index = 1; index < 1800; ++index) boot({backend.value + index});
   change(Op::add);
   change(Op::drain, 4);
   run(2s);
   size_t reads = 0;
-  link = [&](size_t, const StoreCall& call) { return ++reads, store.call(call); };
+  replicas.link = [&](const auto& call, auto& cluster) { return ++reads, cluster.call(call); };
   run(2s);
   EXPECT_TRUE(std::ranges::all_of(hosts, [](const auto& entry) { return entry.second.closed; }));
   EXPECT_LE(reads, controllers.size() * 2 * 11);
 }
 
-TEST_P(Word, DrainOutlastsARebootAndNoOlderSetUndoesIt) {
+TEST_F(Word, DrainOutlastsARebootAndNoOlderSetUndoesIt) {
   const SharedSet older = controller().set();
   change(Op::drain);
   separate(backend, controllers);
   boot(backend, host().disk, 2);
   EXPECT_TRUE(host().member.is_draining());
   run(1s);
-  tell_gate(SetPart{older->version, older->signature, older->set.settings, 0, 0, 1, older->set.backends});
+  CopyPart whole{.head = older->copy->head, .cause = CopyPart::Cause::push};
+  add_new_pages(whole.pages, older->copy->records, {});
+  tell_gate(whole);
   run(1s);
   EXPECT_TRUE(host().member.is_draining());
   EXPECT_EQ(host().member.version(), controller().set()->version);
 }
 
-TEST_P(Word, DrainsAgeOutlastsTheProcessButOnlyGossipBringsItAcrossAReboot) {
+TEST_F(Word, DrainsAgeOutlastsTheProcessButOnlyGossipBringsItAcrossAReboot) {
   change(Op::drain);
   run(20s);
   EXPECT_NEAR(boot(backend, host().disk).member.drain_age(now).milliseconds, 21'000, 500);
@@ -320,7 +311,7 @@ TEST_P(Word, DrainsAgeOutlastsTheProcessButOnlyGossipBringsItAcrossAReboot) {
   EXPECT_NEAR(boot(backend, host().disk, 2).member.drain_age(now).milliseconds, 22'000, 500);
 }
 
-TEST_P(Word, DamagedFileCountsAsNone) {
+TEST_F(Word, DamagedFileCountsAsNone) {
   change(Op::drain);
   const Bytes intact = host().disk;
   for (size_t at = 0; at < intact.size(); ++at) {
@@ -330,7 +321,7 @@ TEST_P(Word, DamagedFileCountsAsNone) {
   }
 }
 
-TEST_P(Word, BalancerLearnsOfAControllerThatGreetsIt) {
+TEST_F(Word, BalancerLearnsOfAControllerThatGreetsIt) {
   Uplink& uplink = relay_nodes.at(relays[0]).uplink;
   uplink.handle({.from = {4}, .message = Status{.greeting = Greeting{.role = Role::controller}}}, now);
   EXPECT_THAT(uplink.controllers(), testing::ElementsAre(Ipv4{1}, Ipv4{2}, Ipv4{3}, Ipv4{4}));
@@ -338,7 +329,7 @@ TEST_P(Word, BalancerLearnsOfAControllerThatGreetsIt) {
   EXPECT_EQ(uplink.controllers(), controllers);
 }
 
-TEST_P(DatedWord, GateLearnsOfControllersThatItsFileLacks) {
+TEST_F(DatedWord, GateLearnsOfControllersThatItsFileLacks) {
   fleet.controllers = {{7}, {8}, {9}};
   boot(backend);
   fleet.controllers = controllers;
@@ -374,9 +365,7 @@ class ServicesWord : public Word {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Format, ServicesWord, testing::Values(2), testing::PrintToStringParamName());
-
-TEST_P(ServicesWord, OnlyAQuorumConfirmsAClosingAndOnlyUntilItIsCalledOff) {
+TEST_F(ServicesWord, OnlyAQuorumConfirmsAClosingAndOnlyUntilItIsCalledOff) {
   commit({.op = Op::settings, .settings = {.ipv4 = Address::of({0xc0000201}), .add_ports = {443}}});
   edit(Op::add_service, {.name = "media", .ipv4 = Address::of({0xc0000202}), .ports = {443}});
   edit(Op::remove_service, {.name = "media"});
@@ -395,7 +384,7 @@ TEST_P(ServicesWord, OnlyAQuorumConfirmsAClosingAndOnlyUntilItIsCalledOff) {
   EXPECT_FALSE(host().closed) << "it is no word about the backend's own drain";
 }
 
-TEST_P(ServicesWord, AGateThatKnowsOfAReprieveWhichTheStoreHasLostClosesNothing) {
+TEST_F(ServicesWord, AGateThatKnowsOfAReprieveWhichTheStoreHasLostClosesNothing) {
   commit({.op = Op::settings, .settings = {.ipv4 = Address::of({0xc0000201}), .add_ports = {443}}});
   edit(Op::add_service, {.name = "media", .ipv4 = Address::of({0xc0000202}), .ports = {443}});
   commit({.op = Op::remove_service, .deadline_s = 20, .services = {{{.name = "media"}}}});
@@ -467,9 +456,7 @@ class CalledOff : public ServicesWord {
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Format, CalledOff, testing::Values(2), testing::PrintToStringParamName());
-
-TEST_P(CalledOff, AGateThatIsCutOffHasNoWordLeftOnceTheAnswerHasCome) {
+TEST_F(CalledOff, AGateThatIsCutOffHasNoWordLeftOnceTheAnswerHasCome) {
   commit({.op = Op::settings, .settings = {.ipv4 = Address::of({0xc0000201}), .add_ports = {443}}});
   edit(Op::add_service, {.name = "media", .ipv4 = Address::of({0xc0000202}), .ports = {443}});
   for (const auto& [name, order, reprieve, comes_in_a_backup] : countermands()) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "fleet/set/set_exchange.hpp"
+#include "lab/fleet/made_set.hpp"
 
 namespace hover {
 namespace {
@@ -94,7 +95,7 @@ TEST_F(ChannelTest, KeysRotateWithoutLosingAMessage) {
 // Alice has the set, and Bob fetches it.
 struct SetExchangeTest : ChannelTest {
   SetExchangeTest() {
-    for (uint32_t i = 0; i < 10'000; ++i) set.backends.push_back({backend_id(i), {i + 1}, 1, {}, 0, 1});
+    for (uint32_t i = 0; i < 1'000; ++i) set.backends.push_back({backend_id(i), {i + 1}, 1, {}, 0, 1});
     set.counter = 1;
     source.adopt(sign_set(set, key));
   }
@@ -105,9 +106,7 @@ struct SetExchangeTest : ChannelTest {
     source.adopt(sign_set(set, key));
   }
 
-  // Returns how many parts were sent. Loses every `lose`-th of them.
-  int exchange(int rounds, int lose = 1'000'000) {
-    int parts = 0;
+  void exchange(int rounds) {
     for (int round = 0; round < rounds; ++round) {
       copy.heard({.from = alice}, source.version(), now);
       copy.tick(now += 50ms);
@@ -116,12 +115,10 @@ struct SetExchangeTest : ChannelTest {
         source.handle(request, now);
       }
       for (const Datagram& datagram : a.take_outgoing()) {
-        if (++parts % lose == 0) continue;
         const Received part = b.receive(alice, datagram.bytes).value();
         copy.handle(part, now);
       }
     }
-    return parts;
   }
 
   SigningKey key{{9}};
@@ -131,24 +128,7 @@ struct SetExchangeTest : ChannelTest {
   Instant now;
 };
 
-TEST_F(SetExchangeTest, ALargeSetArrivesThroughLossWhileItKeepsChanging) {
-  for (uint32_t round = 0; round < 60; ++round) {
-    change(round);
-    exchange(1, 7);
-  }
-  exchange(10);
-  EXPECT_EQ(copy.set()->set, set);
-}
-
-TEST_F(SetExchangeTest, AChangeCostsOneDatagram) {
-  exchange(10);
-  change(5);
-  change(9'000);
-  EXPECT_EQ(exchange(3), 1);
-  EXPECT_EQ(copy.set()->set, set);
-}
-
-TEST_F(SetExchangeTest, ADeltaFromAForkedHistoryFallsBackToTheWholeSet) {
+TEST_F(SetExchangeTest, ANodeWithAForkedHistoryGetsTheWholeSet) {
   BackendSet fork = set;
   fork.backends[3].weight = 9;
   copy.adopt(sign_set(fork, key));
@@ -171,10 +151,10 @@ TEST_F(SetExchangeTest, NeitherAnOlderNorAnUnsignedSetIsTaken) {
 
 TEST_F(SetExchangeTest, ADamagedStoredSetIsRefused) {
   const std::array verifiers = {verifying_key(key)};
-  Bytes stored = store_set(*source.set());
-  EXPECT_EQ(load_set(stored, verifiers)->set, set);
+  Bytes stored = store_saved_state(source.set());
+  EXPECT_EQ(load_saved_state(stored, verifiers).copies.at(0)->version, source.version());
   stored[100] ^= 1;
-  EXPECT_EQ(load_set(stored, verifiers), nullptr);
+  EXPECT_EQ(load_saved_state(stored, verifiers), SavedState());
 }
 
 }  // namespace

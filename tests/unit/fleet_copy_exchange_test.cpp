@@ -1,6 +1,5 @@
 #include <gtest/gtest.h>
 
-#include "control/upgrade/import.hpp"
 #include "fleet/records/blocks.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "fleet/set/set_exchange.hpp"
@@ -68,7 +67,6 @@ struct CopyExchange : testing::Test {
     for (const SharedCopy& copy : controller.exchange.copies()) {
       if (!supersedes(*store.copy(), *copy)) store.absorb(copy->records);
     }
-    if (const SharedSet former = controller.exchange.former()) store.absorb(import_set(former->set));
     publish();
   }
 
@@ -197,23 +195,6 @@ TEST_F(CopyExchange, AnotherHistorysVersionOfTheSameNumberIsFetched) {
   take_offers();
   run(1s);
   for (const Backend& backend : gate.exchange.set()->set.backends) EXPECT_EQ(backend.state, BackendState::draining);
-}
-
-TEST_F(CopyExchange, ALostSetOfFormatOneIsOfferedUntilItIsImported) {
-  BackendSet set{1, 5, {}, {{.address = gate_address, .changed_at = 5}}};
-  balancer.exchange.adopt(sign_set(set, key));
-  store = Requests{.records = import_set(set), .counter = 5}.recovered();
-  set = {1, 6, {}, {{{}, gate_address, 1, BackendState::draining, drain_id({1, 6}, 600), 6}}};
-  publish();
-  run(1s);
-  gate.exchange.adopt(sign_set(set, key));
-  EXPECT_FALSE(balancer.exchange.former());
-  EXPECT_EQ(gate.exchange.offered_entry(gate_address), set.backends[0]);
-  run(3s);
-  take_offers();
-  run(1s);
-  EXPECT_EQ(gate.exchange.set()->set.backends.at(0).drain, set.backends[0].drain);
-  for (const Station* one : stations) EXPECT_FALSE(one->exchange.former());
 }
 
 TEST_F(CopyExchange, ACopyFromBeyondTheHorizonIsRefusedAloud) {

@@ -1,6 +1,5 @@
 // Balancers and gates in a fleet whose store has had two histories, and the import of the first one.
 #include "control/changes/draft.hpp"
-#include "control/upgrade/import.hpp"
 #include "fleet/records/tombstones.hpp"
 #include "unit/requests.hpp"
 #include "unit/small_fleet.hpp"
@@ -16,7 +15,7 @@ struct Recovered : ::testing::Test, SmallFleet {
     run_for(1500ms);
   }
 
-  Requests lost = Requests{.records = import_set(set), .counter = set.counter}.recovered();
+  Requests lost = Requests{.records = sign_set(set, {}, config)->copy->records, .counter = set.counter}.recovered();
   Requests store = lost.recovered();
 };
 
@@ -168,42 +167,6 @@ TEST(Drafts, OneThatIsGivenUpIsNotUndoneByReadingEveryMember) {
   Draft(archive, viewer, store.unix_ms, 7).add({.op = Op::add, .targets = {{{9}}}, .force = true});
   Draft(archive, viewer, store.unix_ms, 7).add({.op = Op::unblock, .prefixes = {{true, 64, 1}}});
   EXPECT_EQ(viewer.view(archive.records, std::string(default_name)), committed);
-}
-
-Roster roster_after(const std::vector<Change>& changes) {
-  Roster roster{{.epoch = 1}};
-  for (const Change& change : changes) {
-    const BackendSet before = roster.set;
-    EXPECT_EQ(apply_change(roster, change, before.counter + 1).ruling, Ruling::done);
-    date_request(roster, before, change, 0, before.counter + 1);
-  }
-  return roster;
-}
-
-TEST(Import, EachSetOfAHistoryKeepsItsMeaningAndCoversThoseBefore) {
-  const std::vector<Change> history = {
-      {.op = Op::settings, .settings = {.ipv4 = test_service.ipv4, .add_ports = {5222, 443, 80}}},
-      {.op = Op::add, .targets = {{{1}}, {{2}}, {{3}}, {{4}}, {{5}}}},
-      {.op = Op::drain, .targets = {{{1}}, {{2}}}, .deadline_s = 30},
-      {.op = Op::stamps, .stamps = false},
-      {.op = Op::undrain, .targets = {{{2}}}},
-      {.op = Op::remove, .targets = {{{3}}}, .force = true},
-      {.op = Op::settings, .settings = {.mtu = 9000, .remove_ports = {80}}},
-      {.op = Op::apply, .targets = {{{1}}, {{2}, 5}, {{4}}}},
-      {.op = Op::stamps, .stamps = true}};
-  Records earlier;
-  for (ptrdiff_t made = 1; made <= std::ssize(history); ++made) {
-    const BackendSet set = roster_after({history.begin(), history.begin() + made}).set;
-    const Records records = import_set(set);
-    const BackendSet view = backends_of(records, default_name);
-    for (const Backend& entry : set.backends) {
-      EXPECT_TRUE(is_note(entry) || view.backends.at(index_of(entry.id)) == entry);
-    }
-    EXPECT_EQ(view.settings, set.settings);
-    EXPECT_EQ(settings_of(records, default_name), settings_in(set));
-    EXPECT_TRUE(covers(records, earlier)) << "version " << set.counter;
-    earlier = join(earlier, records);
-  }
 }
 
 }  // namespace

@@ -139,6 +139,7 @@ TEST_P(Resets, AfterARebootThatLosesTheDiskAPeersEntryIsProof) {
 
 TEST_P(Resets, AfterARebootThatLosesTheDiskAndEveryEntryOnlyAStampIsProof) {
   reboot(call.backend, false);
+  for (size_t heir = 0; heir < backends.size(); ++heir) start_gate(heir);
   start_balancer(0);
   start_balancer(1);
   run_for(2s);
@@ -147,6 +148,7 @@ TEST_P(Resets, AfterARebootThatLosesTheDiskAndEveryEntryOnlyAStampIsProof) {
 
 TEST_P(Resets, AKeepaliveDrawsAResetEvenThen) {
   reboot(call.backend, false);
+  for (size_t heir = 0; heir < backends.size(); ++heir) start_gate(heir);
   start_balancer(0);
   start_balancer(1);
   run_for(2s);

@@ -20,7 +20,7 @@ struct ReleasedFolder : ::testing::TestWithParam<const char*> {
   [[nodiscard]] Bytes golden(const char* name) const { return read_file(folder / name, 1 << 20).value(); }
 
   static void expect_the_drained_entry(const Backend& entry) {
-    const std::map<std::string, uint16_t> ids{{"0.4.0", 15}, {"0.5.0", 16}, {"0.6.0", 0}};
+    const std::map<std::string, uint16_t> ids{{"0.4.0", 15}, {"0.5.0", 16}, {"0.6.0", 0}, {"0.6.1", 0}};
     EXPECT_EQ(entry.id, backend_id(ids.at(GetParam()))) << "as in contents.json";
     EXPECT_EQ(entry.weight, 7);
     EXPECT_EQ(entry.state, BackendState::draining);
@@ -40,11 +40,11 @@ struct ReleasedFolder : ::testing::TestWithParam<const char*> {
   const Ipv4 drained{0x0a800001};
   GateMemory memory{{1}};
 };
-INSTANTIATE_TEST_SUITE_P(Each, ReleasedFolder, ::testing::Values("0.4.0", "0.5.0", "0.6.0"));
+INSTANTIATE_TEST_SUITE_P(Each, ReleasedFolder, ::testing::Values("0.4.0", "0.5.0", "0.6.0", "0.6.1"));
 
 TEST_P(ReleasedFolder, ABalancerFindsTheBackendsAndEverySetting) {
   const SavedState held = load_saved_state(golden("backend-set"), keys.set);
-  const SharedSet set = held.copies.empty() ? held.former : view_of(held.copies.front(), default_name);
+  const SharedSet set = held.copies.empty() ? held.imported->set : view_of(held.copies.front(), default_name);
   ASSERT_NE(set, nullptr);
   ASSERT_NE(set->set.find(drained), nullptr);
   expect_the_drained_entry(*set->set.find(drained));
@@ -74,7 +74,7 @@ TEST_P(ReleasedFolder, AGateClaimsTheConnectionsThatItHadAndNoOther) {
 }
 
 using ReleasedSeals = ReleasedFolder;
-INSTANTIATE_TEST_SUITE_P(Each, ReleasedSeals, ::testing::Values("0.5.0", "0.6.0"));
+INSTANTIATE_TEST_SUITE_P(Each, ReleasedSeals, ::testing::Values("0.5.0", "0.6.0", "0.6.1"));
 
 // A gate that could not read the file would seal its cookies with this boot's name.
 TEST_P(ReleasedSeals, AGateGoesOnCountingFromTheBootThatWroteThem) {
@@ -86,7 +86,7 @@ TEST_P(ReleasedSeals, AGateGoesOnCountingFromTheBootThatWroteThem) {
 }
 
 using ReleasedMessages = ReleasedFolder;
-INSTANTIATE_TEST_SUITE_P(Each, ReleasedMessages, ::testing::Values("0.6.0"));
+INSTANTIATE_TEST_SUITE_P(Each, ReleasedMessages, ::testing::Values("0.6.1"));
 
 // A field that was skipped, or whose form has changed, would not be written again as it came.
 TEST_P(ReleasedMessages, EachIsReadWhole) {

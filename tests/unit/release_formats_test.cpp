@@ -1,8 +1,7 @@
-// What each release stored and sent is still read whole, and what is sent today it could read.
+// What each release of format 1 stored is still read whole, and packets are labelled and hashed as they were.
 // tests/golden/README.md says how the files were made.
 #include <gmock/gmock.h>
 
-#include "control/upgrade/rejoin.hpp"
 #include "fleet/base/text.hpp"
 #include "fleet/channel/channel.hpp"
 #include "gate/standing.hpp"
@@ -39,11 +38,6 @@ BackendSet sample_set() {
   return set;
 }
 
-Bytes sample_report() {
-  return encode(MemberReport{
-      .address = {1}, .disk = Disk::proven, .log = {.term = 3, .index = 4}, .voting = true, .failing = true});
-}
-
 Bytes sample_label() {
   Bytes bytes(label_size);
   write_label(
@@ -60,21 +54,33 @@ TEST(NextRelease, DISABLED_WriteGoldenFiles) {
   const auto write = [](const std::string& name, ByteView bytes) {
     replace_file(golden_folder / "next" / name, bytes, 0644);
   };
-  write("backend-set", store_set(*sign_set(sample_set(), signing)));
-  write("member-report", sample_report());
   write("label", sample_label());
   write("hashes", encode(sample_hashes()));
 }
 
-TEST_P(Release, ItsStoredSetOpensWhole) {
-  const SharedSet set = load_saved_state(golden("backend-set"), std::vector{verifying_key(signing)}).former;
-  ASSERT_NE(set, nullptr);
-  EXPECT_EQ(set->set, sample_set());
-  EXPECT_EQ(store_saved_state(set), golden("backend-set")) << "a node can go back to that release";
+TEST_P(Release, ItsStoredSetOpensWholeAndIsKeptButNeverServed) {
+  const std::vector keys{verifying_key(signing)};
+  Channel channel({1}, {ControlKey{}}, 1);
+  SetExchange exchange(channel, keys);
+  ASSERT_TRUE(exchange.adopt(load_saved_state(golden("backend-set"), keys)));
+
+  BackendSet expected = sample_set();
+  for (Backend& entry : expected.backends) {
+    if (entry.drain != 0) entry.drain = drain_id({.counter = entry.drain}, ServiceSettings().drain_deadline_s);
+  }
+  EXPECT_EQ(exchange.set()->set, expected);
+  EXPECT_EQ(store_saved_state(exchange.saved_state()), golden("backend-set"));
+
+  exchange.push({2}, {});
+  exchange.handle({.from = {2}, .message = CopyRequest{}}, {});
+  EXPECT_THAT(channel.take_outgoing(), ::testing::IsEmpty());
+
+  ASSERT_TRUE(exchange.adopt(sign_copy({}, expected.epoch, expected.counter + 1, signing)));
+  EXPECT_EQ(exchange.saved_state().imported, nullptr);
 }
 
 // 0.4.0's has the same form.
-TEST(LastRelease, ItsGatesStandingOpensWholeAndIsWrittenAsItWas) {
+TEST(LastReleaseOfFormat1, ItsGatesStandingOpensWholeAndIsWrittenAsItWas) {
   const auto golden = [](const char* name) { return read_file(golden_folder / "0.5.0" / name, 1 << 20).value(); };
   const Bytes stored = golden("standing");
   const NodeKeys keys{.control = {ControlKey{}}, .set = {decode<VerifyingKey>(golden("standing.pub")).value()}};
@@ -91,23 +97,7 @@ TEST(LastRelease, ItsGatesStandingOpensWholeAndIsWrittenAsItWas) {
   EXPECT_TRUE(std::ranges::equal(std::span(rewritten).subspan(header_size), std::span(stored).subspan(header_size)));
 }
 
-// Each is decoded, and then written as it would be for 0.5.0. upgrade_messages_test.cpp checks what the fields mean.
-TEST_P(Release, EachOfItsDatagramsIsAuthenticAndReadWhole) {
-  const auto datagrams = decode<std::vector<Bytes>>(golden("messages")).value();
-  Channel receiver({2}, {ControlKey{{5}}}, 1);
-  for (const Bytes& datagram : datagrams) {
-    std::ignore = receiver.receive({1}, datagram);
-    const upgrade::OldMessage sent{datagram.at(1),
-                                   {datagram.begin() + Knock::envelope_size, datagram.end() - sizeof(Digest)}};
-    EXPECT_THAT(upgrade::write_old(peek(datagram).value().message), ::testing::ElementsAre(sent));
-  }
-  EXPECT_EQ(receiver.take_outgoing().size(), 10) << "all but the Hello draw one";
-}
-
-TEST_P(Release, WhatIsSentTodayIsWhatItSent) {
-  EXPECT_EQ(sample_report(), golden("member-report"));
-  EXPECT_EQ(sample_label(), golden("label"));
-}
+TEST_P(Release, WhatIsSentTodayIsWhatItSent) { EXPECT_EQ(sample_label(), golden("label")); }
 
 // Beside the hashes are that release's stamps, which are foreign timestamps today.
 TEST_P(Release, FlowsHashAsTheyDid) {

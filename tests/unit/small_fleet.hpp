@@ -11,6 +11,7 @@
 #include "balancer/balancer.hpp"
 #include "control/drain/permit_signer.hpp"
 #include "gate/gate.hpp"
+#include "lab/fleet/made_set.hpp"
 #include "os/files.hpp"
 #include "support/knocks.hpp"
 #include "support/model_host.hpp"
@@ -64,7 +65,7 @@ class SmallFleet {
     node.machine.reset();
     node.view = layout.view(node.memory.emplace(layout.size()).bytes());
     node.machine.emplace(config, keys, Balancer::Identity{balancer_address(i), ++starts_}, node.view,
-                         with_disk ? sign_set(set, signing_key_) : nullptr, now);
+                         with_disk ? signed_set() : nullptr, now);
     settle();
   }
 
@@ -86,7 +87,7 @@ class SmallFleet {
   void commit(auto change) {
     ++set.counter;
     change(set);
-    publish(sign_set(set, signing_key_));
+    publish(signed_set());
   }
   void publish(const auto& signed_set_or_copy) {
     control_set_.adopt(signed_set_or_copy);
@@ -99,7 +100,8 @@ class SmallFleet {
     commit([&](BackendSet& changed) {
       Backend& entry = changed.backends[backend];
       entry.state = state;
-      entry.drain = state == BackendState::draining ? changed.counter : 0;
+      entry.drain =
+          state == BackendState::draining ? drain_id({.counter = changed.counter}, config.drain_deadline / 1s) : 0;
       entry.changed_at = changed.counter;
     });
   }
@@ -110,7 +112,7 @@ class SmallFleet {
   // From now on the controller confirms the balancers' set, without which they call no connection an orphan.
   void start_vouching() {
     vouches_ = true;
-    control_set_.adopt(sign_set(set, signing_key_));
+    control_set_.adopt(signed_set());
   }
 
   void cut(Ipv4 from, Ipv4 to) { cuts_.emplace(from, to); }
@@ -186,11 +188,14 @@ class SmallFleet {
   NodeKeys keys{{3, 4}, {ControlKey{{5}}}, {verifying_key(SigningKey{{6}})}};
   Duration gates_delay{};  // Of the messages that they send.
   BackendSet set;
+  Level level = current_level;
   std::deque<BalancerNode> balancers;
   std::deque<BackendNode> backends;
 
  private:
   using Flight = std::pair<Ipv4, Datagram>;
+
+  [[nodiscard]] SharedSet signed_set() const { return sign_set(set, signing_key_, config, level); }
 
   void tick(BackendNode& node) const {
     Gate& gate = *node.machine;
@@ -216,8 +221,7 @@ class SmallFleet {
       for (Datagram& datagram : datagrams) flights.emplace_back(from, std::move(datagram));
     };
     if (permit_signer_.begin_read(now)) {
-      const SignedSet confirmed{set};
-      permit_signer_.end_read(&confirmed, config.drain_deadline);
+      permit_signer_.end_read(signed_set().get(), config.drain_deadline);
     }
     permit_signer_.tick(signing_key_);
     post(messages_, controller, control_.take_outgoing());

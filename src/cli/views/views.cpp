@@ -122,8 +122,8 @@ std::string joined_text(const json::value& joined) {
   return text;
 }
 
-std::string format_text(const json::value& format) {
-  return format == 2 ? "Format 2.\n" : "Format 1. Run `hover upgrade finish` once every node is upgraded.\n";
+std::string upgrade_text(const json::value& is_finished) {
+  return is_finished == true ? "" : "Run `hover upgrade finish` once every node is upgraded.\n";
 }
 
 // What a balancer does with a packet of this connection that carries no stamp, and on what evidence.
@@ -185,7 +185,7 @@ std::string status_view(const json::object& status) {
   if (const json::value why = field(status, "changes_wait"); why.is_string())
     text += fmt::format("CHANGES WAIT: {}.\n", why.get_string().c_str());
   text += joined_text(field(status, "joined"));
-  text += releases_text(status.at("backends").as_array()) + format_text(field(status, "format")) + "\n";
+  text += releases_text(status.at("backends").as_array()) + upgrade_text(field(status, "upgrade_finished")) + "\n";
   text += table_of(status.at("controllers").as_array(), {{"CONTROLLER", "address"},
                                                          {"UP", "up"},
                                                          {"READY", "ready"},

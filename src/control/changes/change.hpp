@@ -30,7 +30,7 @@ enum class Op : uint8_t {
   crashed,  // A controller's own: a host lost connections, so clients may carry its id for a long time.
   rekey,    // A controller's own: makes a new version, so that every node gets a signature by the new key.
   settings,
-  upgrade,  // Moves the store to the current format.
+  upgrade,  // Only in old logs: the store left format 1.
   keep_id,  // A controller's own: a gate has begun or ceased to stamp with an id that is not its entry's.
   add_service,
   split,
@@ -40,8 +40,9 @@ enum class Op : uint8_t {
   unblock,
   exempt,
   unexempt,
+  finish_upgrade,  // Raises the level. 0.6.1 cannot read it.
 };
-constexpr Op last_of(Op /*tag*/) { return Op::unexempt; }
+constexpr Op last_of(Op /*tag*/) { return Op::finish_upgrade; }
 
 // Every controller reports these, and a repeat does no harm.
 [[nodiscard]] constexpr bool is_finding(Op op) {
@@ -50,10 +51,10 @@ constexpr Op last_of(Op /*tag*/) { return Op::unexempt; }
 [[nodiscard]] constexpr bool is_about_a_service(Op op) { return op >= Op::add_service && op <= Op::close_service; }
 
 [[nodiscard]] inline const char* to_string(Op op) {
-  constexpr std::array names = {"add",     "drain",   "undrain",     "weight",  "remove",         "apply",
-                                "stamps",  "restore", "finish",      "crashed", "rekey",          "settings",
-                                "upgrade", "keep_id", "add_service", "split",   "remove_service", "close_service",
-                                "block",   "unblock", "exempt",      "unexempt"};
+  constexpr std::array names = {"add",     "drain",   "undrain",     "weight",   "remove",         "apply",
+                                "stamps",  "restore", "finish",      "crashed",  "rekey",          "settings",
+                                "upgrade", "keep_id", "add_service", "split",    "remove_service", "close_service",
+                                "block",   "unblock", "exempt",      "unexempt", "upgrade"};
   return names.at(static_cast<size_t>(op));
 }
 
@@ -116,9 +117,6 @@ struct Change {
   std::vector<Ipv4> switched_off;      // And those whose drains are spent, and whose gates it does not hear.
 
   bool backup_is_ours = false;  // It names this fleet. One from before 0.5.0 names none.
-  // For a restore in format 1, the controller adds the members that it has seen take clients, with the ids that they
-  // had.
-  std::map<Ipv4, BackendId> ids_in_use;
 
   std::string request_id;  // The same for each retry of one request. May be empty.
   std::string who;

@@ -100,6 +100,11 @@ Outcome Draft::add(const Change& change) {
 
 void Draft::open_epoch() { log_own_restore(adopt(absorb(records_, {}, unix_ms_, token_), {}, Source::store)); }
 
+void Draft::found(Level level) {
+  open_epoch();
+  records_ = records_.with({fleet_key().row({.level = {level, Date::of_seeding(unix_ms_)}})});
+}
+
 void Draft::take_late(const Archive& theirs, Source source) {
   if (is_beyond_horizon(records_, theirs.records)) {
     const Records joined = joined_with(joinable_part(records_, theirs.records));
@@ -119,10 +124,9 @@ void Draft::resume_from(const Archive& newest) {
 }
 
 void Draft::seed(const ServiceSettings& first) {
-  if (epoch_ == 0 || service_key(default_name).in(records_).exists.date) return;
-  const bool is_new_fleet = services_in(records_).empty();
-  records_ = records_.with(first_rows(first, unix_ms_));
-  if (is_new_fleet) records_ = records_.with({fleet_key().row({.level = {current_level, Date::of_seeding(unix_ms_)}})});
+  if (epoch_ != 0 && !service_key(default_name).in(records_).exists.date) {
+    records_ = records_.with(first_rows(first, unix_ms_));
+  }
 }
 
 void Draft::note_office() {

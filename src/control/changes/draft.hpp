@@ -21,6 +21,8 @@ class Draft {
 
   // Makes a version that every node fetches, and compares with its own. A fleet's first is made so too.
   void open_epoch();
+  // The first epoch of a fleet that has no set anywhere.
+  void found(Level level);
   // Joins in a node's or another controller's copy, in a new epoch. Of one that is too old, it takes only the changes
   // to what the store still has.
   void take_late(const Archive& theirs, Source source);

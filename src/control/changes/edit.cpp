@@ -37,6 +37,8 @@ class Edit {
     if (change_.op == Op::settings) edit_settings();
     if (change_.op == Op::stamps) put(service_key(change_.service), {.stamps = {change_.stamps, date_}});
     if (change_.op == Op::rekey) put(fleet_key(), {.touched = {true, date_}});
+    if (change_.op == Op::finish_upgrade && !before_.is_upgrade_finished())
+      put(fleet_key(), {.level = {current_level, date_}});
     put(service_rows(before_, change_, date_, serial()));
     return std::move(rows_);
   }
@@ -341,7 +343,6 @@ Effect apply_change(Records& records, const Change& change, const Date& date, ui
 }
 
 bool has_spent_drain(const SignedSet& view, Ipv4 member) {
-  if (!view.copy) return false;
   const MemberRecord record = member_key(default_name, member).in(view.copy->records);
   return record.presence.value == Presence::in && record.drain.value.serial != 0 &&
          record.ended.date == record.drain.date;

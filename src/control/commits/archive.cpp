@@ -1,6 +1,6 @@
 #include "control/commits/archive.hpp"
 
-#include "control/upgrade/import_store.hpp"
+#include "control/format_1/import_store.hpp"
 #include "fleet/records/view.hpp"
 
 namespace hover {

@@ -133,15 +133,16 @@ bool RequestLog::may_have_dropped(uint64_t from_unix_s, uint64_t to_unix_s) cons
   return from_unix_s <= entries_.front().unix_seconds && entries_.front().unix_seconds <= to_unix_s;
 }
 
-std::vector<LogEntry> RequestLog::last_changes(size_t limit, unsigned format) const {
+std::vector<LogEntry> RequestLog::last_changes(size_t limit) const {
+  bool is_imported = false;  // From format 1, which also logged requests that made no version.
   std::vector<LogEntry> changes;
   for (auto entry = entries_.rbegin(); entry != entries_.rend() && changes.size() < limit; ++entry) {
     const Effect& effect = entry->effect;
     const bool is_done = effect.ruling == Ruling::done && entry->request != Digest{};
     const bool altered = effect.count > 0 || effect.stamps_before != effect.stamps_after || !effect.reason.empty();
-    const bool made_version = format == 2 || (entry + 1 != entries_.rend() && entry[1].epoch == entry->epoch &&
-                                              entry[1].counter < entry->counter);
-    if (entry->op == Op::upgrade) format = 1;
+    const bool made_version = !is_imported || (entry + 1 != entries_.rend() && entry[1].epoch == entry->epoch &&
+                                               entry[1].counter < entry->counter);
+    if (entry->op == Op::upgrade) is_imported = true;
     if ((is_done && (altered || made_version)) || entry->op == Op::restore || entry->op == Op::rekey) {
       changes.push_back(*entry);
     }

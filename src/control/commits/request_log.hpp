@@ -65,9 +65,8 @@ class RequestLog {
   [[nodiscard]] bool has_expired(const Digest& request) const;
   // Whether the entry of a request that was made in this span of time may have had to make room.
   [[nodiscard]] bool may_have_dropped(uint64_t from_unix_s, uint64_t to_unix_s) const;
-  // The last entries that altered something or made a version, oldest first. In format 2 every request that is logged
-  // as done has made one.
-  [[nodiscard]] std::vector<LogEntry> last_changes(size_t limit, unsigned format = 2) const;
+  // The last entries that altered something or made a version, oldest first.
+  [[nodiscard]] std::vector<LogEntry> last_changes(size_t limit) const;
 
  private:
   std::deque<LogEntry> entries_;

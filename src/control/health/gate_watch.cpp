@@ -8,7 +8,6 @@
 #include "fleet/set/drain.hpp"
 #include "fleet/set/pool_doors.hpp"
 #include "fleet/set/service_settings.hpp"
-#include "fleet/upgrade/former_set.hpp"
 
 namespace hover {
 namespace {
@@ -212,7 +211,7 @@ void GateWatch::apply_saved_observations() {
 std::vector<SavedObservations::Seal> GateWatch::seals() const {
   std::vector<SavedObservations::Seal> known;
   for (const Gate& gate : gates_) {
-    if (set_->copy && gate.sealing != Sealing{}) known.push_back({gate.backend.address, gate.sealing});
+    if (gate.sealing != Sealing{}) known.push_back({gate.backend.address, gate.sealing});
   }
   return known;
 }
@@ -220,8 +219,7 @@ std::vector<SavedObservations::Seal> GateWatch::seals() const {
 std::vector<SavedObservations::Gate> GateWatch::recollect(Instant now) const {
   std::vector<SavedObservations::Gate> known;
   for (const Gate& gate : gates_) {
-    if (!gate.backend.address || is_note(gate.backend) ||
-        (!gate.backend.is_member() && now - gate.entry_seen > DoorWatch::expected_for))
+    if (!gate.backend.address || (!gate.backend.is_member() && now - gate.entry_seen > DoorWatch::expected_for))
       continue;
     known.push_back({gate.backend.address, DrainAge::since(gate.backend.drain, now - gate.drain_age(now), now),
                      gate.doors.served()});
@@ -250,7 +248,7 @@ void GateWatch::handle(Ipv4 from, const PollAnswer& answer, Instant now) {
     crashed_[from] = {from};
   }
   const BackendId stamped = set_->stamped_id(gate->backend.id);
-  if (set_->copy && gate->backend.is_member() && answer.status.id && answer.status.id != stamped)
+  if (gate->backend.is_member() && answer.status.id && answer.status.id != stamped)
     kept_ids_[from] = {.address = from, .stamped_id = *answer.status.id};
   check_history(*gate, answer, now);
   gate->boots.hear(answer.status, now, is_spare(*gate));
@@ -306,11 +304,9 @@ void GateWatch::check_history(Gate& gate, const PollAnswer& answer, Instant now)
 
   const uint64_t applied = answer.status.applied;
   const bool fits = applied >= poll_for(*set_, gate.backend).concerns && applied <= set_->set.counter;
-  // One that has only lost its disk holds the set too, but keeps its former id and does not accept.
-  if (same_epoch && fits && !is_forked_ && answer.status.accepting) gate.uses_id = true;
   if (fits || !gate.status || gate.status->applied != applied || now < ask_for_set_at_) return;
   ask_for_set_at_ = now + ask_for_set_interval;
-  channel_.send(gate.backend.address, SetRequest{.since = set_->version});
+  channel_.send(gate.backend.address, NewsRequest{.since = set_->version});
 }
 
 void GateWatch::tick(Instant now) {
@@ -445,7 +441,7 @@ void GateWatch::poll(Gate& gate, Instant now) {
 void GateWatch::judge(const Gate& gate, Instant now) {
   const Ipv4 address = gate.backend.address;
   const bool has_gone_empty = gate.backend.state == BackendState::draining && gate.drained() && gate.silent();
-  if (has_gone_empty && set_->copy && !has_spent_drain(*set_, address)) {
+  if (has_gone_empty && !has_spent_drain(*set_, address)) {
     finished_[address] = {.address = address, .state = BackendState::draining, .drain = gate.backend.drain};
   }
   if (gate.backend.state != BackendState::leaving) return;
@@ -544,18 +540,10 @@ std::vector<Ipv4> GateWatch::unreached(Instant now) const {
   return addresses;
 }
 
-std::map<Ipv4, BackendId> GateWatch::ids_in_use() const {
-  std::map<Ipv4, BackendId> ids;
-  for (const Gate& gate : gates_) {
-    if (gate.uses_id && gate.backend.is_member()) ids[gate.backend.address] = gate.backend.id;
-  }
-  return ids;
-}
-
 uint64_t GateWatch::resting_from(Instant now) const {
   uint64_t earliest = set_ ? set_->set.counter + 1 : 0;
   for (const Gate& gate : gates_) {
-    if (gate.backend.state != BackendState::abandoned || is_note(gate.backend)) continue;
+    if (gate.backend.state != BackendState::abandoned) continue;
     if (now - gate.entry_seen < id_rest) earliest = std::min(earliest, gate.backend.changed_at);
   }
   return earliest;

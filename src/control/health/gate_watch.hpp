@@ -30,7 +30,7 @@ class GateWatch {
   // The gates whose data port no balancer reaches.
   void set_blocked(absl::flat_hash_set<Ipv4> gates) { blocked_ = std::move(gates); }
 
-  // Whether every balancer that is up says which gates it reaches, as those before 0.5.0 do not.
+  // Whether every balancer that is up says which gates it reaches.
   void set_reach_is_told(bool is_told) { reach_is_told_ = is_told; }
 
   // What polls are to tell the gates, by id.
@@ -39,7 +39,6 @@ class GateWatch {
   // What an earlier process knew at `at`. It applies to the first set.
   void recall(SavedObservations saved_observations, Instant at) { recalled_ = {std::move(saved_observations), at}; }
   [[nodiscard]] std::vector<SavedObservations::Gate> recollect(Instant now) const;
-  // None while the fleet may go back to 0.5.0, which could not read them.
   [[nodiscard]] std::vector<SavedObservations::Seal> seals() const;
 
   // From a balancer that holds the set `counter`.
@@ -95,8 +94,6 @@ class GateWatch {
   [[nodiscard]] HealthSurvey survey(Instant since, Instant now) const;
   // Whether a gate holds other content under a version of this epoch that the controller has had.
   [[nodiscard]] bool is_forked() const { return is_forked_; }
-  // Of the members whose gates have been seen to accept under this set's entry. Their clients carry those ids.
-  [[nodiscard]] std::map<Ipv4, BackendId> ids_in_use() const;
   // The earliest counter at which an id was abandoned that clients may still carry.
   [[nodiscard]] uint64_t resting_from(Instant now) const;
 
@@ -129,7 +126,6 @@ class GateWatch {
     std::optional<Instant> shunned_since;  // From then on they have said no, though it answers here.
     bool cut_off = false;
     bool crashed = false;
-    bool uses_id = false;
     Sealing sealing;  // The last that it told of.
     BootWatch boots;
     DoorWatch doors;

@@ -46,7 +46,7 @@ void write_stored_set(const std::filesystem::path& path, SavedStateFile& file, c
   } catch (const Error& error) {
     file = {};
     if (!replaces) return write_stored_set(path, file, held);
-    const Version& version = held.copies.empty() ? held.former->version : held.copies.front()->version;
+    const Version& version = held.copies.empty() ? held.imported->set->version : held.copies.front()->version;
     spdlog::error("backend set {} is in use but not on disk: {}", version.counter, error.what());
   }
 }

@@ -5,9 +5,8 @@
 
 #include "daemon/controller/api/api.hpp"
 #include "daemon/controller/controller_keys.hpp"
+#include "daemon/controller/format_1/state_folder.hpp"
 #include "daemon/controller/store/replica_host.hpp"
-#include "daemon/controller/upgrade/etcd_member.hpp"
-#include "daemon/controller/upgrade/handover.hpp"
 #include "fleet/base/ports.hpp"
 #include "fleet/base/text.hpp"
 #include "os/capabilities.hpp"
@@ -34,11 +33,6 @@ ControlKey store_key(const NodeKeys& keys) {
   ControlKey key;
   std::ranges::copy(digest(encode("store " + to_base64(encode(keys.flow)))), key.bytes.begin());
   return key;
-}
-
-std::unique_ptr<StoreHost> make_host(const StoreHost::Options& options, const StoreFolder& folder, bool in_format_1) {
-  if (in_format_1) return std::make_unique<EtcdMember>(options);
-  return std::make_unique<ReplicaHost>(options, folder);
 }
 
 // Each part is taken by itself, so that a bad one does not keep a revoked token in force.
@@ -81,32 +75,22 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
   drop_capability(CAP_NET_ADMIN);
 
   const ControlKey copy_key = store_key(running.node);
-  for (bool in_format_1 = starts_in_format_1(options.state_dir);; in_format_1 = !in_format_1) {
-    StoreFolder folder(options.state_dir, controller_runtime_dir());
-    std::optional<Controller::Store> store;
-    if (!in_format_1)
-      store = {{options.address, options.fleet.controllers, bootstrap, random_seed(), copy_key}, folder.load(copy_key)};
-    ControllerLoop loop({options.address, options.fleet, running.node, running.signing, bootstrap, random_seed()},
-                        std::move(store), socket, options.state_dir);
-    const StoreHost::Options surroundings{.address = options.address,
-                                          .controllers = options.fleet.controllers,
-                                          .state_dir = options.state_dir,
-                                          .tls = tls,
-                                          .peer_token = peer_token(node_keys),
-                                          .bootstrap = bootstrap,
-                                          .post = [&](StoreHost::Job job) { loop.post(std::move(job)); }};
-    Handover handover(surroundings, in_format_1);
-    {
-      const std::unique_ptr<StoreHost> host = make_host(surroundings, folder, in_format_1);
-      Api api({options.address, options.fleet, tls, tokens, peer_token(node_keys), fleet_name(node_keys)}, loop, *host);
-      spdlog::info("serving the API on https://{}:{}", options.address, api_port);
-      while (const auto request = loop.run(signals, *host, std::bind_front(&Handover::is_due, &handover))) {
-        if (*request == Signals::Request::stop) return;
-        reload(options, keys, running, tokens, loop, api);
-      }
-    }
-    handover.convert(copy_key);
-  }
+  StoreFolder folder(options.state_dir, controller_runtime_dir());
+  import_state_folder(options.state_dir, folder, options.fleet.controllers.size(), copy_key);
+  ControllerLoop loop(
+      {options.address, options.fleet, running.node, running.signing, random_seed()},
+      {{options.address, options.fleet.controllers, bootstrap, random_seed(), copy_key}, folder.load(copy_key)}, socket,
+      options.state_dir);
+  ReplicaHost host({.address = options.address,
+                    .controllers = options.fleet.controllers,
+                    .state_dir = options.state_dir,
+                    .tls = tls,
+                    .peer_token = peer_token(node_keys),
+                    .post = [&](ReplicaHost::Job job) { loop.post(std::move(job)); }},
+                   folder);
+  Api api({options.address, options.fleet, tls, tokens, peer_token(node_keys), fleet_name(node_keys)}, loop, host);
+  spdlog::info("serving the API on https://{}:{}", options.address, api_port);
+  while (loop.run(signals, host) != Signals::Request::stop) reload(options, keys, running, tokens, loop, api);
 }
 
 }  // namespace hover

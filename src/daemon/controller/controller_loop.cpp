@@ -7,8 +7,8 @@
 
 namespace hover {
 
-ControllerLoop::ControllerLoop(const Controller::Options& options, std::optional<Controller::Store> store,
-                               const UdpSocket& socket, const std::filesystem::path& state_dir)
+ControllerLoop::ControllerLoop(const Controller::Options& options, Controller::Store store, const UdpSocket& socket,
+                               const std::filesystem::path& state_dir)
     : signed_with_path_(state_dir / "signed-with"),
       signed_with_(read_file(signed_with_path_, size_t{1} << 20).value_or(Bytes{})),
       controller_(options, now(), std::move(store)),
@@ -73,18 +73,16 @@ void ControllerLoop::ask(Question question, Reader reader) {
   });
 }
 
-std::optional<Signals::Request> ControllerLoop::run(const Signals& signals, StoreHost& store,
-                                                    const std::function<bool(Controller&, Instant)>& is_over) {
-  while (!is_over(controller_, now())) {
+Signals::Request ControllerLoop::run(const Signals& signals, ReplicaHost& store) {
+  while (true) {
     const unsigned ready = wait_readable({signals.fd(), doorbell_.fd(), socket_.fd()}, Controller::tick_interval);
-    if (const auto request = (ready & 1) != 0 ? signals.take() : std::nullopt) return request;
+    if (const auto request = (ready & 1) != 0 ? signals.take() : std::nullopt) return *request;
     turn(store);
     metrics_.answer([&](Metrics& metrics) { describe(metrics, controller_, now()); });
   }
-  return std::nullopt;
 }
 
-void ControllerLoop::turn(StoreHost& store) {
+void ControllerLoop::turn(ReplicaHost& store) {
   std::vector<Job> jobs;
   {
     const std::scoped_lock lock(mutex_);

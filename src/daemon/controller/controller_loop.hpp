@@ -4,8 +4,8 @@
 #include <mutex>
 
 #include "control/controller.hpp"
+#include "daemon/controller/store/replica_host.hpp"
 #include "daemon/controller/store/saved_observations_file.hpp"
-#include "daemon/controller/store/store_host.hpp"
 #include "daemon/metrics.hpp"
 #include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
@@ -16,11 +16,11 @@ namespace hover {
 // threads reach it through post() and ask().
 class ControllerLoop {
  public:
-  using Job = StoreHost::Job;
+  using Job = ReplicaHost::Job;
   using Question = std::function<void(Controller&, Ticket, Instant)>;
   using Reader = std::function<void(const Controller&, Controller::Answer, Instant)>;
 
-  ControllerLoop(const Controller::Options& options, std::optional<Controller::Store> store, const UdpSocket& socket,
+  ControllerLoop(const Controller::Options& options, Controller::Store store, const UdpSocket& socket,
                  const std::filesystem::path& state_dir);
 
   void post(Job job);
@@ -34,13 +34,11 @@ class ControllerLoop {
   // Only between calls of run().
   void set_keys(const NodeKeys& keys, const SigningKey& signing);
 
-  // Returns when a signal comes, or with nothing once `is_over` says so. Throws Error if the store holds what this
-  // version cannot read.
-  std::optional<Signals::Request> run(const Signals& signals, StoreHost& store,
-                                      const std::function<bool(Controller&, Instant)>& is_over);
+  // Returns when a signal comes. Throws Error if the store holds what this version cannot read.
+  Signals::Request run(const Signals& signals, ReplicaHost& store);
 
  private:
-  void turn(StoreHost& store);
+  void turn(ReplicaHost& store);
   void notice_settings();
   void note_signature();
 

@@ -112,7 +112,9 @@ void describe(Metrics& metrics, const Controller& controller, Instant now) {
   metrics.version(view.set ? view.set->version : Version{});
   metrics.gauge("quorum", "Whether it has just confirmed its backend set with etcd.", controller.has_quorum(now));
   describe_backends(metrics, view.backends);
-  metrics.gauge("format", "The format of the store.", controller.format());
+  metrics.gauge("format", "The format of the store.", 2);
+  metrics.gauge("upgrade_finished", "Whether the fleet uses all that this release can do.",
+                controller.set() && controller.set()->is_upgrade_finished() ? 1 : 0);
   metrics.gauge("full_pools", "Pools in which every backend is at its cap.", full_pools(view).size());
   metrics.gauge("balances_by_load", "Whether shares follow load, and not the weights alone.",
                 view.set && view.set->policy.balance != Balance::weight);

@@ -23,10 +23,7 @@ std::optional<Opened> open_envelope(ByteView datagram) {
   return Opened{envelope, reader.rest()};
 }
 
-std::optional<Message> decode_message(const Opened& opened) {
-  const uint8_t type = opened.envelope.type;
-  return upgrade::is_old(opened.envelope.session) ? upgrade::read_old(type, opened.body) : read_body(type, opened.body);
-}
+std::optional<Message> decode_message(const Opened& opened) { return read_body(opened.envelope.type, opened.body); }
 
 // A balancer that starts with its control port shut would never hear a hello there.
 bool tells_of_deafness(const Opened& opened) {
@@ -38,7 +35,7 @@ bool tells_of_deafness(const Opened& opened) {
 }  // namespace
 
 Lane lane_of(uint8_t type) {
-  if (type == PollAnswer::type || type == Knock::type || type == upgrade::old_checkup_type) return Lane::poll_answers;
+  if (type == PollAnswer::type || type == Knock::type) return Lane::poll_answers;
   return type == Query::type || type == Answers::type ? Lane::queries : Lane::changes;
 }
 
@@ -62,24 +59,14 @@ Channel::Channel(Ipv4 self, std::vector<ControlKey> keys, uint64_t seed)
 void Channel::send(Ipv4 to, const Message& message, Ipv4 via, Aim aim) {
   const Way way = choose_way(aim, via, path_to_(to));
   Link& link = link_to(to);
-  const auto post = [&](uint8_t type, uint64_t session, ByteView body) {
-    seal({.type = type, .to = to, .session = session, .echo = link.echo}, link, way, body);
-  };
-  if (const auto translated = link.dialect.translate(message)) {
-    for (const auto& [type, body] : *translated) post(type, upgrade::old_form(session_), body);
-    return;
-  }
-
   body_.clear();
   append_body(body_, message);
   ByteView rest = body_;
   do {
     const size_t share = next_share(message, rest, max_message_size - overhead);
-    post(type_of(message), session_, rest.first(share));
+    seal({.type = type_of(message), .to = to, .session = session_, .echo = link.echo}, link, way, rest.first(share));
     rest = rest.subspan(share);
   } while (!rest.empty());
-  if (nodes_may_go_back_ && link.dialect.must_knock_after(message, bool{way.relay}))
-    post(Knock::type, session_, encode(Knock{}));
 }
 
 std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hello_aim) {
@@ -91,17 +78,16 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hel
   if (via && !linked(via)) return drop(Drop::untrusted_source);
 
   Link& link = link_to(envelope.from);
-  if (const uint64_t session = upgrade::tagged_form(envelope.session); session != link.session) {
+  if (envelope.session != link.session) {
     if (envelope.echo != link.offer) {
       const Aim aim = tells_of_deafness(*opened) ? Aim::data_path : hello_aim;
       if (envelope.type != Hello::type) greet_stranger(envelope, link, choose_way(aim, via, {}));
       return std::nullopt;
     }
     // What the session sent before this was meant for an earlier process at this address, and may have reached it.
-    link = {.sent = link.sent, .offer = next_nonce(), .session = session};
+    link = {.sent = link.sent, .offer = next_nonce(), .session = envelope.session};
     link.windows.fill({ReplayWindow::least_width, envelope.counter - 1});
     link.windows.at(static_cast<size_t>(Lane::queries)) = {query_window_, envelope.counter - 1};
-    link.dialect.meet(envelope.offer);
   }
   ReplayWindow& window = link.windows.at(static_cast<size_t>(lane_of(envelope.type)));
   if (!window.admit(envelope.counter)) return drop(Drop::replayed_message);
@@ -113,7 +99,6 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hel
 
   auto message = decode_message(*opened);
   if (!message) return drop(Drop::bad_message);
-  if (!link.dialect.complete(envelope.type, envelope.session, *message)) return std::nullopt;
   return Received{envelope.from, via, std::move(*message)};
 }
 
@@ -127,9 +112,7 @@ std::nullopt_t Channel::relay(const Envelope& envelope, Ipv4 source, ByteView da
 }
 
 void Channel::greet_stranger(const Envelope& theirs, Link& link, Way way) {
-  link.dialect.hear_stranger(theirs.offer);
-  const uint64_t session = upgrade::is_old(theirs.offer) ? upgrade::old_form(session_) : session_;
-  seal({.type = Hello::type, .to = theirs.from, .session = session, .echo = theirs.offer}, link, way, {});
+  seal({.type = Hello::type, .to = theirs.from, .session = session_, .echo = theirs.offer}, link, way, {});
 }
 
 bool Channel::authentic(ByteView datagram) const {
@@ -149,7 +132,8 @@ Channel::Link& Channel::link_to(Ipv4 node) {
   return found->second;
 }
 
-// Nonces travel under the MAC, so they need only be unique, not secret. They are even, and never zero.
+// Nonces travel under the MAC, so they need only be unique, not secret. They are never zero, and they are
+// even, since 0.6.1 takes an odd one for a sign of 0.5.0.
 uint64_t Channel::next_nonce() {
   nonce_ = remix(nonce_);
   return nonce_ << 2 | 2;

@@ -9,7 +9,6 @@
 #include "fleet/channel/replay_window.hpp"
 #include "fleet/channel/ways.hpp"
 #include "fleet/messages/messages.hpp"
-#include "fleet/upgrade/dialect.hpp"
 #include "packet/drop.hpp"
 
 namespace hover {
@@ -89,9 +88,6 @@ class Channel {
   // Lets so many of a sender's later datagrams overtake its query. Call it before the first receive().
   void widen_query_window(size_t width) { query_window_ = width; }
 
-  // Call this once the fleet is in format 2. No node can then go back to 0.5.0, so silent ones get no more knocks.
-  void note_upgrade_finished() { nodes_may_go_back_ = false; }
-
   // A divisible message that is too long goes in several datagrams. Any other must fit in one.
   void send(Ipv4 to, const Message& message, Ipv4 via = {}, Aim aim = Aim::arrive);
   void reply(const Received& request, const Message& message) { send(request.from, message, request.via); }
@@ -110,7 +106,6 @@ class Channel {
     uint64_t session = 0;  // The other side's; zero until it has proved itself.
     // One for each lane that is read here, since lanes overtake each other by any distance.
     std::array<ReplayWindow, lane_count - 1> windows;
-    upgrade::Dialect dialect;
   };
 
   [[nodiscard]] bool authentic(ByteView datagram) const;
@@ -127,7 +122,6 @@ class Channel {
   std::vector<ControlKey> keys_;
   uint64_t nonce_;
   uint64_t session_;
-  bool nodes_may_go_back_ = true;
   size_t query_window_ = ReplayWindow::least_width;
   absl::flat_hash_map<Ipv4, Link> links_;
   RelayRule may_relay_ = [](const Envelope& /*envelope*/) { return true; };

@@ -6,7 +6,7 @@
 namespace hover {
 namespace {
 
-// The others have fixed layouts: BPF programs read a knock, and the parts of a set are signed as they are.
+// The others have fixed layouts: BPF programs read a knock, and 0.6.1 a request for news.
 template <typename Body>
 concept HasTags = requires(Body& body, tagged::Writer& writer) { Body::fields(body, writer); };
 

@@ -25,26 +25,12 @@ struct Hello {
 
 // ---- The backend set ----
 
-// Asks for the entries that changed after `since`. With `parts`, it asks for just those of an earlier answer again.
-struct SetRequest {
+// Asks a node that has a later version than `since` to announce it. The fields are not tagged.
+struct NewsRequest {
   static constexpr uint8_t type = 3;
 
   Version since;
-  Version target;
-  std::vector<uint16_t> parts;
-};
-
-// One datagram's worth of the entries of `version` that changed after counter `since`. A whole set has `since` 0.
-struct SetPart {
-  static constexpr uint8_t type = 4;
-
-  Version version;
-  Signature signature{};
-  FleetSettings settings;
-  uint64_t since = 0;
-  uint16_t part = 0;
-  uint16_t parts = 1;
-  std::vector<Backend> entries;
+  std::array<uint8_t, sizeof(Version) + 2> padding{};
 };
 
 // ---- Polls ----
@@ -295,9 +281,10 @@ struct Quorum {
   }
 };
 
-// Each has its `type` on the wire. Relays and queues sort by that, so a number is never reused. The next is 37.
+// Each has its `type` on the wire. Relays and queues sort by that, so a number is never reused. 2, 4, 9 to 11
+// and 13 to 32 are taken too.
 using Message = std::variant<Hello, Status, Quorum, Knock, Poll, PollAnswer, Query, Answers, CopyRequest, CopyPart,
-                             SetRequest, SetPart, ListUpdates>;
+                             NewsRequest, ListUpdates>;
 
 // That part of the message, or null if the message lacks it or is of another type.
 template <typename Whole, typename Part>

@@ -118,13 +118,8 @@ struct Roll {
   static constexpr size_t max_balancers = 300;
 
   std::vector<Ipv4> balancers;  // That are up. Between controllers, those that have ever been.
-  // 0.5.0's layout has a number here. With this value its balancers go by `better_balancers` alone, as today's do.
-  uint16_t unused = UINT16_MAX;
 
-  static void fields(auto& self, auto& field) {
-    field(1, self.balancers);
-    field(2, self.unused);
-  }
+  static void fields(auto& self, auto& field) { field(1, self.balancers); }
 };
 
 // Every part is optional and stands alone: a missing one is no news.
@@ -152,8 +147,7 @@ struct Status {
   std::optional<WeightsPart> weights;
   bool is_starved = false;  // The sender's process is short of CPU. It says so with each greeting.
   bool has_lost_gate =
-      false;             // The sender is holding SYNs back for a gate that has just fallen silent or been removed.
-  uint64_t unix_ms = 0;  // Only 0.6.0 heeds it.
+      false;  // The sender is holding SYNs back for a gate that has just fallen silent or been removed.
   std::optional<Digest> wants_time;  // A nonce. A controller answers with `time`.
   std::optional<Signed<FleetTime>> time;
   uint64_t rebalance = 0;        // Between controllers: names one that the sender runs.
@@ -178,7 +172,6 @@ struct Status {
     field(26, self.is_starved);
     field(47, self.has_lost_gate);
     field(40, self.weights);
-    field(70, self.unix_ms);
     field(71, self.wants_time);
     field(72, self.time);
     field.fixed(31, self.rebalance);

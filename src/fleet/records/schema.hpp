@@ -220,7 +220,7 @@ struct RecordKey {
 // The first byte of a record's name within its document.
 enum class RecordKind : char {
   fleet = 'f',
-  receipt = 'r',   // For a set of format 1.
+  receipt = 'r',   // Left by 0.6's import of format 1, and never read.
   ancestor = 'j',  // See fleet/records/lineage.hpp.
   node = 'n',
   boot = 'e',

@@ -182,7 +182,7 @@ BackendSet backends_of(const Records& records, std::string_view service, const V
 }
 
 SharedSet view_of(const SharedCopy& copy, std::string_view service, const SharedSet& before) {
-  SignedSet view = before && before->copy ? *before : SignedSet{};
+  SignedSet view = before ? *before : SignedSet{};
   if (!view.copy || view.is_overfull || !update_members(view, view.copy->records, copy->records, service)) {
     read_members(view, copy->records, service);
   }

@@ -68,7 +68,7 @@ struct FleetSettings {
 };
 
 // The fleet's members and former members. `backends[i].id` is i, and an address has at most one entry that is a
-// member. An entry that no backend has had is no member, and has no address, or in format 1 is a note.
+// member. An entry that no backend has had is no member, and has no address.
 struct BackendSet {
   uint64_t epoch = 1;
   uint64_t counter = 0;
@@ -86,15 +86,14 @@ struct SignedCopy;
 struct SignedSet {
   BackendSet set;
   Version version;
-  Signature signature{};  // Only in format 1.
   std::optional<ServiceSettings> service;
   std::set<BackendId> held;                 // Members whose drains turned up late, and reset nothing.
   std::map<BackendId, BackendId> kept_ids;  // By member: the id that its gate stamps with, if that is not its own.
   bool is_overfull = false;                 // A member's id is another's too, or a later holder's that has left.
-  std::shared_ptr<const SignedCopy> copy;   // What it was read from. Null in format 1.
+  std::shared_ptr<const SignedCopy> copy;   // What it was read from.
   Policy policy;
-  std::vector<MemberTerms> terms;  // By id. Those beyond its end have the defaults.
-  SharedServices services;         // Null in format 1, and until the default service has settings. Act on in_force().
+  std::vector<MemberTerms> terms;      // By id. Those beyond its end have the defaults.
+  SharedServices services;             // Null until the default service has settings. Act on in_force().
   bool has_clashing_services = false;  // A join has left no room for a listener or a service, so it is not listed.
   SharedFormerDoors former_doors = std::make_shared<FormerDoors>();
   Level level = 0;

@@ -2,8 +2,9 @@
 
 #include <utility>
 
+#include "fleet/format_1/import.hpp"
 #include "fleet/records/assembly.hpp"
-#include "fleet/upgrade/former_set.hpp"
+#include "fleet/records/view.hpp"
 
 namespace hover {
 namespace {
@@ -27,18 +28,16 @@ struct Frame {
 
   std::vector<Bytes> pages;
   std::vector<Held> copies;
-  Bytes former;
 
   static void fields(auto& self, auto& field) {
     field(1, self.pages);
     field(2, self.copies);
-    field(3, self.former);
+    // 3 is taken.
   }
 };
 
 void append_frame(Bytes& out, const SavedState& saved_state, const SavedState& written) {
   Frame frame;
-  if (saved_state.former) frame.former = store_set(*saved_state.former);
   Records base = written.copies.empty() ? Records() : written.copies.front()->records;
   for (const SharedCopy& copy : saved_state.copies) {
     if (std::ranges::count(written.copies, copy) == 0) add_new_pages(frame.pages, copy->records, base);
@@ -60,20 +59,27 @@ std::optional<Frame> take_frame(ByteView& rest) {
   return tagged::decode<Frame>(body);
 }
 
+SavedState import_former(ByteView stored, std::span<const VerifyingKey> keys) {
+  const std::optional<BackendSet> former = load_former_set(stored, keys);
+  if (!former) return {};
+  const auto copy =
+      std::make_shared<SignedCopy>(SignedCopy{.version = version_of(*former), .records = import_set(*former)});
+  SavedState state;
+  state.imported =
+      std::make_shared<ImportedSet>(Bytes(stored.begin(), stored.end()), view_of(copy, default_name, nullptr));
+  return state;
+}
+
 }  // namespace
 
-SavedState::SavedState(SharedSet set) {
-  if (set && set->copy) {
-    copies.push_back(set->copy);
-  } else {
-    former = std::move(set);
-  }
+SavedState::SavedState(const SharedSet& set) {
+  if (set) copies.push_back(set->copy);
 }
 
 // The file is made anew once it has doubled, so that costs no more than the frames did.
 SavedStateFile::Write SavedStateFile::next(const SavedState& saved_state) {
   const SavedState written = std::exchange(written_, saved_state);
-  if (saved_state.copies.empty()) return {true, saved_state.former ? store_set(*saved_state.former) : Bytes()};
+  if (saved_state.copies.empty()) return {true, saved_state.imported ? saved_state.imported->stored : Bytes()};
   Bytes bytes;
   if (!written.copies.empty()) {
     append_frame(bytes, saved_state, written);
@@ -90,7 +96,7 @@ SavedStateFile::Write SavedStateFile::next(const SavedState& saved_state) {
 
 SavedState load_saved_state(ByteView stored, std::span<const VerifyingKey> keys) {
   if (stored.size() < file_format.size() || !std::ranges::equal(stored.first(file_format.size()), file_format)) {
-    return load_set(stored, keys);
+    return import_former(stored, keys);
   }
   stored = stored.subspan(file_format.size());
   LoosePages pages;
@@ -100,7 +106,7 @@ SavedState load_saved_state(ByteView stored, std::span<const VerifyingKey> keys)
     last = std::move(*frame);
   }
 
-  SavedState saved_state(load_set(last.former, keys));
+  SavedState saved_state;
   for (auto& [signed_head, scope] : last.copies) {
     const std::optional<CopyHead> head = signed_head.open(keys);
     if (!head) continue;

@@ -7,20 +7,26 @@ namespace hover {
 
 inline constexpr size_t max_stored_set_size = 1 << 30;
 
+// A set that a node stored in format 1. Nobody has signed its records, so the node may act on it but never serves it.
+struct ImportedSet {
+  Bytes stored;
+  SharedSet set;
+};
+
 struct SavedState {
-  std::vector<SharedCopy> copies;  // The newest, and then each that it does not supersede.
-  SharedSet former;                // A set of format 1, unless the newest copy has imported it.
+  std::vector<SharedCopy> copies;               // The newest, and then each that it does not supersede.
+  std::shared_ptr<const ImportedSet> imported;  // Only until there is a newer copy.
 
   SavedState() = default;
   SavedState(std::nullptr_t) {}
   // Just what `set` was read from.
-  SavedState(SharedSet set);
+  SavedState(const SharedSet& set);
 
   friend bool operator==(const SavedState&, const SavedState&) = default;
 };
 
 // The stored form is a log. Each frame holds the pages that are new, and the heads of all the copies that are held.
-// With no copies, the file is that of format 1.
+// Until there is a copy, an imported set stays as it was stored.
 class SavedStateFile {
  public:
   struct Write {

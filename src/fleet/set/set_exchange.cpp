@@ -1,8 +1,6 @@
 #include "fleet/set/set_exchange.hpp"
 
 #include "fleet/records/view.hpp"
-#include "fleet/upgrade/former_set.hpp"
-#include "fleet/upgrade/receipt.hpp"
 
 namespace hover {
 namespace {
@@ -20,20 +18,22 @@ SetExchange::SetExchange(Channel& channel, std::vector<VerifyingKey> keys, Ipv4 
       keys_(std::move(keys)),
       shelf_(!gate),
       server_(channel, shelf_),
-      fetcher_(channel, shelf_, gate),
-      former_(channel, keys_) {}
+      fetcher_(channel, shelf_, gate) {}
 
 void SetExchange::set_keys(std::vector<VerifyingKey> keys) {
   keys_ = std::move(keys);
   shelf_.set_keys(keys_);
-  retired_former_ = former() && !verify_set(former()->set, former()->signature, keys_) ? former() : nullptr;
 }
 
 bool SetExchange::adopt(const SavedState& saved_state) {
   const SharedCopy before = shelf_.newest();
   for (const SharedCopy& copy : saved_state.copies) shelf_.add(copy);
   if (before && shelf_.newest() != before && shelf_.version() == before->version) server_.follow();  // Signed anew.
-  former_.adopt(saved_state.former);
+  if (saved_state.imported && !set_ && !shelf_.newest()) {
+    imported_ = saved_state.imported;
+    set_ = imported_->set;
+    fetcher_.skip_to(whole_version());
+  }
   return follow();
 }
 
@@ -42,33 +42,21 @@ bool SetExchange::adopt(SharedCopy copy) {
   return follow();
 }
 
-// A node that has acted on a copy never goes back to format 1.
 bool SetExchange::follow() {
   if (shelf_.version() > whole_version()) {
     set_ = view_of(shelf_.newest(), default_name, set_);
     server_.follow();
-    channel_.note_upgrade_finished();
-    if (!former()) former_.forget();
-  } else if (former_.version() > whole_version() && !(set_ && set_->copy)) {
-    set_ = former();
-    fetcher_.skip_to(whole_version());
+    imported_.reset();
   }
-  if (former() && former() != set_ &&
-      (former() == retired_former_ || has_imported(shelf_.records(), former_.version())))
-    former_.forget();
   const SharedCopy& part = shelf_.foremost();
   if (std::max(whole_version(), part ? part->version : Version{}) <= version()) return false;
   foremost_ = part && part->version > whole_version() ? view_of(part, default_name, foremost_) : set_;
   return true;
 }
 
-// A version does not say which format it is in. A node asks in the format that it holds, and in format 1 too if the
-// version is not of its own store's. A node with a newer copy answers a request in format 1 by pushing that copy.
 void SetExchange::heard(const Received& message, const Version& theirs, Instant now) {
   if (theirs < version() || theirs == version()) return;
-  const bool holds_copy = set_ && set_->copy;
-  if (!holds_copy || !have_same_founding(theirs, version())) former_.heard(message, theirs, now);
-  if (holds_copy || !set_) fetcher_.heard(message, theirs, now);
+  fetcher_.heard(message, theirs, now);
 }
 
 void SetExchange::heard_whole(const Received& message, const Version& theirs, Instant now) {
@@ -80,8 +68,7 @@ void SetExchange::heard_stranger(const Received& message, const Version& theirs)
 }
 
 void SetExchange::push(Ipv4 to, const Version& theirs) {
-  if (theirs >= whole_version()) return;
-  set_->copy ? server_.push(to) : former_.push(to, theirs);
+  if (theirs < whole_version()) server_.push(to);
 }
 
 void SetExchange::offer(std::span<const Ipv4> controllers, Ipv4 balancer, Instant now) {
@@ -93,10 +80,7 @@ void SetExchange::offer(std::span<const Ipv4> controllers, Ipv4 balancer, Instan
   offer_at_ = now + std::min(++offers_made_ * offer_interval, longest_offer_interval);
   std::vector nodes(controllers.begin(), controllers.end());
   if (balancer && offers_made_ > offers_until_balancer) nodes.push_back(balancer);
-  for (const Ipv4 node : nodes) {
-    server_.offer(node);
-    if (former() != set_) former_.push(node, {});
-  }
+  for (const Ipv4 node : nodes) server_.offer(node);
   if (offers_made_ % offers_of_a_refused_copy == 0) shelf_.forget_refused();
 }
 
@@ -107,29 +91,20 @@ bool SetExchange::handle(const Received& message, Instant now) {
     fetcher_.take(message, *part, keys_, now);
     if (part->cause == CopyPart::Cause::offer) server_.announce(message);  // Nobody polls a gate that is no member.
     return follow();
-  } else if (const auto* former_request = std::get_if<SetRequest>(&message.message)) {
-    former_.serve(message, *former_request);
-    // A node with no set asks in both formats.
-    if (former_request->since != Version{} && former_request->since < shelf_.version()) server_.announce(message);
-  } else if (const auto* former_part = std::get_if<SetPart>(&message.message)) {
-    return former_.take(message, *former_part, now) && follow();
+  } else if (const auto* ask = std::get_if<NewsRequest>(&message.message)) {
+    if (ask->since != Version{} && ask->since < shelf_.version()) server_.announce(message);
   }
   return false;
 }
 
 bool SetExchange::tick(Instant now) {
   fetcher_.tick(now);
-  former_.tick(now);
   return follow();
 }
 
 std::optional<Backend> SetExchange::offered_entry(Ipv4 member) const {
   const RecordKey<MemberRecord> key = member_key(default_name, member);
   const Row own = shelf_.records().find(key.text).value_or(Row{key.text});
-  if (const Backend* entry = former() && former() != set_ ? former()->set.find(member) : nullptr) {
-    const auto record = record_in<MemberRecord>(own);
-    if (Date::of_counter(entry->changed_at) > std::max(record.presence.date, record.drain.date)) return *entry;
-  }
   Row joined = own;
   for (const SharedCopy& copy : shelf_.kept()) joined = join(joined, copy->records.find(key.text).value_or(joined));
   if (joined.cells == own.cells) return std::nullopt;
@@ -137,8 +112,12 @@ std::optional<Backend> SetExchange::offered_entry(Ipv4 member) const {
 }
 
 SavedState SetExchange::saved_state() const {
-  SavedState held(former());
-  held.copies = copies();
+  SavedState held;
+  if (imported_) {
+    held.imported = imported_;
+  } else {
+    held.copies = copies();
+  }
   return held;
 }
 

@@ -3,11 +3,10 @@
 #include "fleet/records/copy_fetcher.hpp"
 #include "fleet/records/copy_server.hpp"
 #include "fleet/set/saved_state.hpp"
-#include "fleet/upgrade/former_exchange.hpp"
 
 namespace hover {
 
-// Holds a node's backend set in either format, serves it to others, and fetches a newer one from whoever has it.
+// Holds a node's backend set, serves it to others, and fetches a newer one from whoever has it.
 // The set never goes backwards, and changes whole or not at all. A copy with changes that the newest lacks is kept, and
 // offered to the controllers until a later one has them.
 //
@@ -38,11 +37,9 @@ class SetExchange {
 
   // The newest copy, and then each that it does not supersede.
   [[nodiscard]] std::vector<SharedCopy> copies() const { return shelf_.copies(); }
-  // A set of format 1, unless the newest copy has imported it.
-  [[nodiscard]] const SharedSet& former() const { return former_.set(); }
   [[nodiscard]] bool is_fetching() const { return fetcher_.is_fetching(); }
   // Whether it holds anything that set() does not supersede.
-  [[nodiscard]] bool has_offers() const { return !shelf_.offers().empty() || (former() && former() != set_); }
+  [[nodiscard]] bool has_offers() const { return !shelf_.offers().empty(); }
   // The member's entry as it will be once the store has taken those. Nothing if they add nothing to its record.
   [[nodiscard]] std::optional<Backend> offered_entry(Ipv4 member) const;
 
@@ -79,10 +76,9 @@ class SetExchange {
   Shelf shelf_;
   CopyServer server_;
   CopyFetcher fetcher_;
-  FormerExchange former_;
+  std::shared_ptr<const ImportedSet> imported_;
   SharedSet set_;
   SharedSet foremost_;
-  SharedSet retired_former_;  // A set of format 1 whose key has been retired. No controller would take it.
   SavedState stored_;
   Instant offer_at_;
   int offers_made_ = 0;

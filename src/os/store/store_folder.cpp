@@ -94,9 +94,4 @@ void StoreFolder::leave_mark(const replication::Promise& promise) {
   }
 }
 
-void StoreFolder::erase() const {
-  fs::remove_all(etcd_);
-  fs::remove(copy_);
-}
-
 }  // namespace hover

@@ -23,7 +23,6 @@ class StoreFolder {
   [[nodiscard]] replication::SavedCopy load(const ControlKey& key);
   // Returns once it is synced, or throws.
   void write(const replication::DiskWrite& write);
-  void erase() const;
 
   [[nodiscard]] std::filesystem::path etcd_data() const { return etcd_ / "data"; }
   [[nodiscard]] std::filesystem::path etcd_trial() const { return etcd_ / "trial"; }

@@ -11,8 +11,6 @@ import time
 import pytest
 
 from control_plane import HOVER, backend, founded  # noqa: F401
-from operator_kit import Plane
-from releases import last_program
 from stream_kit import TRIGGER
 
 
@@ -57,15 +55,6 @@ def relay(client, address, passes, cuts_handshake):
 @pytest.mark.parametrize("held", ["handshake", "body", "whole_request", "first_request"])
 def test_a_request_that_the_network_holds_up_undoes_no_later_one(founded, held, trigger):  # noqa: F811
     check_held_request(founded, held, trigger)
-
-
-@TRIGGER
-def test_nor_does_one_in_format_1(tmp_path, trigger):
-    with Plane(tmp_path / "plane") as plane:
-        plane.program = last_program(tmp_path)
-        plane.bootstrap()
-        plane.restart_on(HOVER)
-        check_held_request(plane, "whole_request", trigger)
 
 
 def check_held_request(plane, held, trigger):

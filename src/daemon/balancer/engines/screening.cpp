@@ -6,7 +6,7 @@
 namespace hover {
 
 void Screening::follow(const SharedSet& set, Duration since_1970) {
-  if (!set || !set->copy) return;
+  if (!set) return;
   const uint64_t installed = installed_;
   const std::shared_ptr<const RangeTable> table = table_.load();
   // The packet path reads these words, so they are written only when they change.

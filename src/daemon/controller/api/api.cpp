@@ -41,7 +41,7 @@ bool same_secret(std::string_view left, std::string_view right) {
 
 }  // namespace
 
-Api::Api(Options options, ControllerLoop& loop, StoreHost& member)
+Api::Api(Options options, ControllerLoop& loop, ReplicaHost& member)
     : options_(std::move(options)),
       loop_(loop),
       member_(member),
@@ -90,7 +90,7 @@ std::optional<Token> Api::holder(const HttpRequest& request) const {
 std::optional<HttpResponse> Api::screen(const HttpRequest& request) const {
   if (request.method == "GET") {
     if (auto page = page_response(request.path)) return page;
-    if (request.path == StoreHost::peer_path && same_secret(request.token, options_.peer_token)) return std::nullopt;
+    if (request.path == ReplicaHost::peer_path && same_secret(request.token, options_.peer_token)) return std::nullopt;
   }
   const std::optional<Token> token = holder(request);
   if (!token) {
@@ -167,12 +167,12 @@ void Api::status(HttpRequest& request, const Respond& respond) {
   const std::string& listed = request.query.emplace("backends", "true").first->second;
   if (listed != "true" && listed != "false") throw Error("backends: must be true or false");
   read(respond, [this, list = listed == "true"](const Controller& controller, bool stale, Instant time) -> Render {
-    return [this, list, stale, format = controller.format(), trouble = controller.store().trouble(time),
-            view = controller.view(time)]() mutable {
+    return [this, list, stale, trouble = controller.store().trouble(time), view = controller.view(time)]() mutable {
       const std::string why = trouble.empty() ? "" : fmt::format("this controller {}", trouble);
       if (!view.set) return why.empty() ? no_set() : error_response(503, "no backend set yet: " + why);
       json::object object = status_json(view, stale, options_.address, member_.leader());
-      object["format"] = format;
+      object["format"] = 2;
+      object["upgrade_finished"] = view.set->is_upgrade_finished();
       object["changes_wait"] = why.empty() ? json::value() : json::value(why);
       add_services_json(object, view);
       if (list) object["backends"] = backends_json(std::move(view.backends));
@@ -205,7 +205,7 @@ void Api::log(HttpRequest& request, const Respond& respond) {
                            : default_log_limit;
   read(respond, [limit](const Controller& controller, bool stale, Instant) -> Render {
     if (controller.store().version().epoch == 0) return no_set;
-    return [stale, entries = controller.store().log().last_changes(limit, controller.format())] {
+    return [stale, entries = controller.store().log().last_changes(limit)] {
       json::object object = log_json(entries);
       object["stale"] = stale;
       return answer(object);
@@ -213,14 +213,11 @@ void Api::log(HttpRequest& request, const Respond& respond) {
   });
 }
 
-// The loss of the quorum is when a backup is most wanted. The disk may then hold more than the ledger does.
+// The loss of the quorum is when a backup is most wanted.
 void Api::backup(HttpRequest& /*request*/, const Respond& respond) {
   read(respond, [this](const Controller& controller, bool stale, Instant) -> Render {
     return [this, stale, back_up = controller.store().back_up(!stale)] {
-      Bytes whole = back_up();
-      if (Bytes saved = stale ? member_.record_on_disk() : Bytes{}; !saved.empty()) {
-        if (Archive::from(saved).version() > Archive::from(whole).version()) whole = std::move(saved);
-      }
+      const Bytes whole = back_up();
       if (whole.empty()) return no_set();
       return HttpResponse{.body = format_backup(whole, loop_.service(), options_.fleet_name, stale) + "\n"};
     };

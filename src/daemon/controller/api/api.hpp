@@ -2,7 +2,7 @@
 
 #include "daemon/controller/api/tokens.hpp"
 #include "daemon/controller/controller_loop.hpp"
-#include "daemon/controller/store/store_host.hpp"
+#include "daemon/controller/store/replica_host.hpp"
 
 namespace hover {
 
@@ -19,7 +19,7 @@ class Api {
     std::string fleet_name;  // Backups carry it.
   };
 
-  Api(Options options, ControllerLoop& loop, StoreHost& member);
+  Api(Options options, ControllerLoop& loop, ReplicaHost& member);
 
   // Reads the certificate again, or throws and changes nothing.
   void reload_tls() { server_.reload_tls(); }
@@ -73,7 +73,7 @@ class Api {
 
   Options options_;
   ControllerLoop& loop_;
-  StoreHost& member_;
+  ReplicaHost& member_;
   std::atomic<std::shared_ptr<const std::vector<Token>>> tokens_;
   std::string last_rebalance_;  // Only the controller's thread uses it.
   HttpServer server_;

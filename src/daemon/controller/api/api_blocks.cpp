@@ -46,7 +46,7 @@ json::object list_json(const Records& records, const Listing& wanted, uint64_t u
 }  // namespace
 
 json::value blocks_of(const Address& address, const SharedSet& set, uint64_t unix_s) {
-  if (!set || !set->copy) return json::array();
+  if (!set) return json::array();
   return list_json(set->copy->records, {PrefixList::blocked, Prefix::of(address)}, unix_s).at("prefixes");
 }
 
@@ -55,10 +55,10 @@ void Api::prefixes(HttpRequest& request, const Respond& respond) {
   if (request.query.contains("prefix")) wanted.overlapping = parse_prefix(request.query["prefix"]);
   if (request.query.contains("limit")) wanted.limit = parse_number("limit", request.query["limit"], max_prefixes);
   read(respond, [wanted](const Controller& controller, bool stale, Instant time) -> Render {
-    stale = stale || (controller.format() == 2 && !controller.knows_time(time));
+    stale = stale || !controller.knows_time(time);
     return [wanted, stale, set = controller.set(), unix_s = controller.unix_ms(time) / 1000] {
       if (!set) return error_response(503, "this controller has no backend set yet; wait for a quorum of controllers");
-      json::object object = list_json(set->copy ? set->copy->records : Records(), wanted, unix_s);
+      json::object object = list_json(set->copy->records, wanted, unix_s);
       object["stale"] = stale;
       return HttpResponse{.body = json::serialize(object) + "\n"};
     };

@@ -275,7 +275,7 @@ json::object status_json(const FleetView& view, bool stale, Ipv4 controller, Ipv
   object["loads_missing"] = view.loads_missing();
   object["totals"] = totals_json(view.backends);
   object["joined"] = joined_json(view);
-  object["date"] = view.set->copy ? json::value(view.set->copy->records.latest().clock) : json::value();
+  object["date"] = view.set->copy->records.latest().clock;
   return object;
 }
 

@@ -9,7 +9,6 @@
 
 #include "control/changes/block_edit.hpp"
 #include "control/commits/archive.hpp"
-#include "control/upgrade/import_store.hpp"
 #include "daemon/config.hpp"
 #include "daemon/controller/api/api_fields.hpp"
 #include "daemon/controller/api/api_services.hpp"
@@ -274,7 +273,7 @@ Change parse_change(std::string_view body, const FleetConfig& fleet) {
 Change parse_upgrade(std::string_view body) {
   const json::object object = parse_object(body);
   allow_only(object, {"force", "dry_run"});
-  return {.op = Op::upgrade,
+  return {.op = Op::finish_upgrade,
           .force = flag_in(object, "force").value_or(false),
           .dry_run = flag_in(object, "dry_run").value_or(false)};
 }
@@ -308,7 +307,7 @@ std::string format_backup(ByteView whole, const Service& service, const std::str
   // A controller without a quorum may know only fleet.toml's address.
   const ServiceSettings named =
       settings_of(saved.records, default_name).value_or(ServiceSettings{service.ipv4, service.ipv6});
-  json::object backup{{"format", is_format_1(whole) ? 1 : 2},
+  json::object backup{{"format", 2},
                       {"service", to_string(named.ipv4 ? named.ipv4 : named.ipv6)},
                       {"version", {{"epoch", saved.epoch}, {"counter", saved.counter}, {"fleet", fleet}}},
                       {"backends", members},

@@ -35,19 +35,20 @@ std::optional<replication::Question> question_in(const HttpRequest& request) {
   return tagged::decode<replication::Question>(ByteView(bytes).first(size));
 }
 
-}  // namespace
-
+// The body of another controller's answer to the question, or nothing.
 Bytes ask_controller(HttpClient& api, const std::string& peer_token, const replication::Question& question) {
   const std::string text = fmt::format("{:02x}", fmt::join(tagged::encode(question), ""));
   try {
     const HttpResponse response =
-        api.send({.path = StoreHost::peer_path, .query = {{"question", text}}, .token = peer_token},
+        api.send({.path = ReplicaHost::peer_path, .query = {{"question", text}}, .token = peer_token},
                  question.wants_copy ? copy_patience : peer_patience);
     return response.status == 200 ? Bytes(response.body.begin(), response.body.end()) : Bytes{};
   } catch (const HttpFailure&) {
     return {};
   }
 }
+
+}  // namespace
 
 ReplicaHost::ReplicaHost(Options options, StoreFolder folder)
     : options_(std::move(options)),
@@ -71,7 +72,7 @@ ReplicaHost::~ReplicaHost() {
 }
 
 void ReplicaHost::serve(Controller& controller, Instant time) {
-  Replica& replica = *controller.replica();
+  Replica& replica = controller.replica();
   replica.set_etcd_minor(program_.minor_version());
   Replica::Work work = replica.poll(time, (time.time_since_epoch() + wall_clock_offset()) / 1ms);
   if (work.write) post(disk_thread_, [this, next = std::move(*work.write)] { write(next); });
@@ -95,7 +96,7 @@ void ReplicaHost::answer(const HttpRequest& request, const HttpServer::Respond& 
   if (!question) return respond(error_response(400, "not a question of this release's store"));
   options_.post([this, respond, asked = *question](Controller& controller, Instant time) {
     questions_[++last_ticket_] = respond;
-    controller.replica()->handle_question(last_ticket_, asked, time);
+    controller.replica().handle_question(last_ticket_, asked, time);
   });
 }
 
@@ -107,7 +108,7 @@ void ReplicaHost::write(const replication::DiskWrite& write) {
     if (!std::exchange(disk_failed_, true)) spdlog::error("{}", error.what());
   }
   options_.post([synced = !disk_failed_](Controller& controller, Instant time) {
-    controller.replica()->handle_written(synced, time);
+    controller.replica().handle_written(synced, time);
   });
 }
 
@@ -148,14 +149,14 @@ void ReplicaHost::watch_etcd() {
 void ReplicaHost::report_exit(std::string_view why) {
   spdlog::error("etcd {} {}", program_.version(), why);
   etcd_.reset();
-  options_.post([term = etcd_term_](Controller& controller, Instant) { controller.replica()->handle_exit(term); });
+  options_.post([term = etcd_term_](Controller& controller, Instant) { controller.replica().handle_exit(term); });
 }
 
 void ReplicaHost::call(const replication::SequencerCall& call) {
   replication::SequencerReply reply = sequencer_.call(call);
   const bool answered = reply.has_value();
   options_.post([kept = std::move(reply)](Controller& controller, Instant time) {
-    controller.replica()->handle_reply(kept, time);
+    controller.replica().handle_reply(kept, time);
   });
   if (answered && leader_.load() && now() < ask_leader_at_) return;
   ask_leader_at_ = now() + watch_interval;
@@ -168,7 +169,7 @@ void ReplicaHost::ask(Ipv4 address, const replication::Question& question) {
   post(peer.thread, [this, &peer, address, question] {
     const Bytes body = ask_controller(peer.api, options_.peer_token, question);
     options_.post([address, report = tagged::decode<replication::Report>(body)](Controller& controller, Instant time) {
-      controller.replica()->handle_report(address, report, time);
+      controller.replica().handle_report(address, report, time);
     });
   });
 }

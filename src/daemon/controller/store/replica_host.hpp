@@ -5,28 +5,42 @@
 #include <atomic>
 #include <boost/asio/thread_pool.hpp>
 
+#include "control/controller.hpp"
 #include "daemon/controller/store/etcd_program.hpp"
-#include "daemon/controller/store/store_host.hpp"
+#include "os/http/http.hpp"
 #include "os/store/etcd_sequencer.hpp"
 #include "os/store/store_folder.hpp"
 
 namespace hover {
 
-// The body of another controller's answer to the question, or nothing.
-[[nodiscard]] Bytes ask_controller(HttpClient& api, const std::string& peer_token,
-                                   const replication::Question& question);
-
 // Does a Replica's work. The disk, etcd's process, the calls to etcd and each other controller have a thread each, so
 // that none waits for another.
-class ReplicaHost : public StoreHost {
+class ReplicaHost {
  public:
+  static constexpr const char* peer_path = "/v1/member";
+
+  using Job = std::function<void(Controller&, Instant)>;
+
+  struct Options {
+    Ipv4 address;
+    std::vector<Ipv4> controllers;
+    std::filesystem::path state_dir;
+    TlsFiles tls;
+    std::string peer_token;         // For the other controllers' `peer_path`.
+    std::function<void(Job)> post;  // Runs a job on the controller's thread.
+  };
+
   // Throws Error if etcd is not installed.
   ReplicaHost(Options options, StoreFolder folder);
-  ~ReplicaHost() override;
+  ~ReplicaHost();
 
-  void serve(Controller& controller, Instant time) override;
-  void answer(const HttpRequest& request, const HttpServer::Respond& respond) override;
-  [[nodiscard]] Ipv4 leader() const override { return serving_ ? leader_.load() : Ipv4{}; }
+  // Starts whatever work the controller has for it. It runs on the controller's thread, and does not block.
+  void serve(Controller& controller, Instant time);
+
+  // These two may be called from any thread. The first answers another controller's request for `peer_path`.
+  void answer(const HttpRequest& request, const HttpServer::Respond& respond);
+  // The controller whose member of etcd leads, or none while this one's has no quorum.
+  [[nodiscard]] Ipv4 leader() const { return serving_ ? leader_.load() : Ipv4{}; }
 
  private:
   struct Peer {
