@@ -13,9 +13,9 @@ void send_nonsense(ListRig::Node& from, Ipv4 to, FuzzedDataProvider& input) {
                    [&] { return input.ConsumeIntegralInRange<size_t>(0, 8); }};
   ListUpdates wills;
   fill(0, wills);
-  if (wills.will) {
-    wills.will->life = from.host.tables().life;
-    for (Amendment& one : wills.will->amendments)
+  if (wills.list) {
+    wills.list->life = from.host.tables().life;
+    for (Amendment& one : wills.list->amendments)
       one.line &= ~(ConnectionList::max_lines - 64);  // Small, or out of range.
   }
   if (from.process) from.process->channel.send(to, wills);

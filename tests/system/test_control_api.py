@@ -213,7 +213,8 @@ def test_a_file_that_only_finds_the_fleet_is_enough(tmp_path):
         fresh.hover("settings", "--ipv6", "2001:db8::1", "--add-ports", "443,8883", "--drain-deadline-s", "30")
         assert fresh.read("/v1/settings", [1])["settings"] == {
             "ipv4": None, "ipv6": "2001:db8::1", "ports": [443, 8883], "removed_ports": [], "drain_deadline_s": 30,
-            "mtu": 1500, "balance": "weight", "slow_start_s": 0, "evict_silent_after_s": 0, "syns_per_source": 0}
+            "mtu": 1500, "balance": "weight", "slow_start_s": 0, "evict_silent_after_s": 0, "syns_per_source": 0,
+            "redials_per_s": 0}
         assert fresh.read("/v1/log?limit=1")["log"][0]["op"] == "settings"
         # That is said only of a balancer that wants traffic, and this fleet has no router.
         eventually(lambda: fresh.read("/v1/status")["balancers"][0]["fault"] == "no router sends to it")

@@ -85,8 +85,11 @@ TEST_F(Examining, EachFaultIsFoundInTimeAtItsOwnDoorAndSoIsItsEnd) {
   };
   for (const auto& [ill, queue, answer, looks] :
        std::vector<Row>{{Ill::no_listener, {Listener::none}, ProbeAnswer::none, 1},
-                        {Ill::not_accepting, {Listener::ready, true, 7}, ProbeAnswer::answered, 11},
-                        {Ill::not_accepting, {Listener::full, false, 7}, ProbeAnswer::none, 11},
+                        {Ill::not_accepting,
+                         {.listener = Listener::ready, .unattended = true, .oldest = 7},
+                         ProbeAnswer::answered,
+                         11},
+                        {Ill::not_accepting, {.listener = Listener::full, .oldest = 7}, ProbeAnswer::none, 11},
                         {Ill::blocked, {Listener::ready}, ProbeAnswer::none, 10},
                         {Ill::diverted, {Listener::ready}, ProbeAnswer::diverted, 6}}) {
     SCOPED_TRACE(to_string(ill));
@@ -113,7 +116,7 @@ TEST_F(Examining, OneLostProbeBlamesNobody) {
 
 TEST_F(Examining, ABusyServerWhoseQueueMovesIsWell) {
   for (uint32_t oldest = 1; oldest < 20; ++oldest) {
-    host.ipv4 = {Listener::full, true, oldest};
+    host.ipv4 = {.listener = Listener::full, .unattended = true, .oldest = oldest};
     look(9);
     EXPECT_THAT(examiner.ailments(), IsEmpty());
   }
@@ -121,7 +124,7 @@ TEST_F(Examining, ABusyServerWhoseQueueMovesIsWell) {
 }
 
 TEST_F(Examining, AServerThatAcceptsOneNowAndThenStaysOut) {
-  host.ipv4 = {Listener::ready, true, 1};
+  host.ipv4 = {.listener = Listener::ready, .unattended = true, .oldest = 1};
   looks_until_news();
   for (int step = 1; step < 100; ++step) {
     host.ipv4.oldest = 1 + step / 15;

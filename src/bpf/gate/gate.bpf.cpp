@@ -84,6 +84,10 @@ extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
     call<long>(BPF_FUNC_sk_release, socket);
   }
   question.socket.is_away = question.socket.state == SocketState::none && find_living(hash) != nullptr;
-  if (question.flow.client_port == 0) question.queue.oldest = hover_find_oldest(buffer, at);
+  if (question.flow.client_port == 0) {
+    const uint64_t found = hover_find_oldest(buffer, at);
+    question.queue.oldest = found;
+    question.queue.waiting = found >> 32;
+  }
   return overwrite(buffer, at, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;
 }

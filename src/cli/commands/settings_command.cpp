@@ -55,6 +55,9 @@ void add_settings_command(CLI::App& app) {
   number("--syns-per-source", "syns_per_source",
          "Each balancer lets in so many SYNs a second from one address; 0 is off")
       ->transform(whole_number(0, Policy::max_syns_per_source));
+  number("--redials-per-s", "redials_per_s",
+         "Reset at most so many of a dead backend's clients a second for each survivor; 0 is automatic")
+      ->transform(whole_number(0, Policy::max_redials_per_s));
   address("--ipv4", "ipv4", "The IPv4 address that phones call");
   address("--ipv6", "ipv6", "The IPv6 address that phones call");
   flag("--force", "force", "Even if it breaks connections, as replacing an address does");

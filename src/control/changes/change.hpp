@@ -105,8 +105,10 @@ struct Change {
   std::optional<uint32_t> spread_s;    // For the same two.
   bool force = false;
   bool dry_run = false;
-  bool is_eviction = false;                    // A controller's own `remove`, by the setting that stood at `as_of`.
-  Bytes backup;                                // For `restore`: a whole store, which is known to be readable.
+  bool is_eviction = false;  // A controller's own `remove` of a dead backend, or its `add` once that is back.
+  bool is_witnessed =
+      false;     // The host is known to be off. Any other eviction is by the setting that stood at `as_of`.
+  Bytes backup;  // For `restore`: a whole store, which is known to be readable.
   std::shared_ptr<const HealthSurvey> survey;  // The controller adds it to a change that can take backends out.
   uint32_t file_deadline_s =
       ServiceSettings().drain_deadline_s;  // It adds its own, for a service that has no settings yet.

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "control/changes/block_edit.hpp"
+#include "control/changes/evicted.hpp"
 #include "control/changes/guards.hpp"
 #include "control/changes/last_server.hpp"
 #include "control/changes/service_edit.hpp"
@@ -54,7 +55,13 @@ class Edit {
 
   void edit(const Target& target) {
     const std::optional<Membership> old = membership_of(records_, change_.service, target.address);
-    if (change_.op == Op::add || change_.op == Op::apply) {
+    const bool is_out = old && !old->backend.is_member() && is_evicted(records_, change_.service, target.address);
+    if (change_.op == Op::add && change_.is_eviction) {
+      if (is_out && set_.backends[index_of(old->backend.id)].address == target.address)
+        put(key_of(target.address), {.presence = {Presence::in, date_}});
+    } else if (change_.op == Op::apply && is_out) {
+      put(key_of(target.address), still_evicted(*old, target));
+    } else if (change_.op == Op::add || change_.op == Op::apply) {
       const bool has_its_id = old && set_.backends[index_of(old->backend.id)].address == target.address;
       if (!has_its_id) return newcomers_.push_back(&target);
       if (!old->backend.is_member()) returning_.insert(old->backend.id);
@@ -64,6 +71,10 @@ class Edit {
     } else if (old && change_.op == Op::remove) {
       if (change_.is_eviction) return;  // Another controller came first.
       put(key_of(target.address), {.presence = {Presence::leaving, date_}, .ended = {true, date_}});
+    } else if (is_out && !is_finding(change_.op)) {
+      throw Refusal(
+          Ruling::unknown_backend,
+          Error("{} was evicted, and returns by itself when it serves; add or remove it first", target.address));
     } else if (!is_finding(change_.op)) {
       refuse_as_unknown(target.address);
     }
@@ -78,7 +89,7 @@ class Edit {
       case Op::weight:
         return {.weight = {target.weight.value_or(old.backend.weight), date_}};
       case Op::remove:
-        if (change_.is_eviction)
+        if (change_.is_eviction && old.backend.state != BackendState::leaving)
           return {.presence = {Presence::forced_out, date_}, .crashed = {true, date_}, .evicted = {true, date_}};
         if (change_.force) return {.presence = {Presence::forced_out, date_}, .crashed = {true, date_}};
         return {.presence = {Presence::leaving, date_}, .drain = drain_for(old)};
@@ -126,6 +137,16 @@ class Edit {
     }
     const std::optional<std::string> pool = target.pool ? target.pool : change_.pool;
     if (pool || starts_afresh) member.pool = {pool.value_or(""), date_};
+    return member;
+  }
+
+  // A list says which backends are wanted, not which are alive. It sets the terms on which this one returns.
+  [[nodiscard]] MemberRecord still_evicted(const Membership& old, const Target& target) const {
+    MemberRecord member = enrolled(old, target);
+    const Dated<DrainOrder> drain = key_of(target.address).in(records_).drain;
+    if (!target.state || (target.state == BackendState::draining && drain.value.serial != 0)) member.drain = {};
+    member.presence = {Presence::forced_out, date_};
+    member.evicted = {true, date_};
     return member;
   }
 
@@ -205,6 +226,9 @@ class Edit {
     if (edit.slow_start_s) service.slow_start_s = {*edit.slow_start_s, date_};
     if (edit.evict_silent_after_s) service.evict_silent_after_s = {*edit.evict_silent_after_s, date_};
     if (edit.syns_per_source) service.syns_per_source = {*edit.syns_per_source, date_};
+    if (edit.redials_per_s.value_or(0) != 0 && !before_.is_upgrade_finished())
+      throw Error("redials_per_s: older nodes would ignore it; run `hover upgrade finish` first");
+    if (edit.redials_per_s) service.redials_per_s = {*edit.redials_per_s, date_};
     put(service_key(change_.service), service);
     if (edit.mtu) put(fleet_key(), {.mtu = {wanted.mtu, date_}});
     put(port_rows(change_.service, old, wanted, edit, date_));
@@ -250,7 +274,8 @@ Date left_out_at(const Records& before, const Records& after, const Row& row) {
 // A request may be held up on its way until its sender has given up and asked for the opposite. So it may not alter
 // what was asked for after the sender last looked. A sender that is still there looks again, and retries.
 void check_not_overtaken(const Change& change, const Records& before, const Records& after) {
-  if (change.is_eviction && service_key(change.service).in(before).evict_silent_after_s.date.clock > change.as_of)
+  const bool is_by_setting = change.is_eviction && change.op == Op::remove && !change.is_witnessed;
+  if (is_by_setting && service_key(change.service).in(before).evict_silent_after_s.date.clock > change.as_of)
     throw Refusal(Ruling::overtaken, Error("evict_silent_after_s: it has been set again since"));
   for_each_difference(before, after, [&](const Row* old, const Row* now) {
     const Date asked = old != nullptr ? latest_date(*old).value_or(Date{}) : Date{};

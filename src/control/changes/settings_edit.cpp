@@ -93,6 +93,7 @@ std::string describe_difference(const Policy& before, const Policy& after) {
       .by("slow_start_s", &Policy::slow_start_s)
       .by("evict_silent_after_s", &Policy::evict_silent_after_s)
       .by("syns_per_source", &Policy::syns_per_source)
+      .by("redials_per_s", &Policy::redials_per_s)
       .text();
 }
 

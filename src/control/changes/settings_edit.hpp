@@ -20,6 +20,7 @@ struct SettingsEdit {
   std::optional<uint32_t> slow_start_s;
   std::optional<uint32_t> evict_silent_after_s;
   std::optional<uint32_t> syns_per_source;
+  std::optional<uint32_t> redials_per_s;
 };
 
 // Throws Error if the result would serve nobody or, without `force`, would break connections.

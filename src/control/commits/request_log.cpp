@@ -50,6 +50,7 @@ Digest content_of(const Change& change) {
   write_named("slow_start_s", change.settings.slow_start_s);
   write_named("evict_silent_after_s", change.settings.evict_silent_after_s);
   write_named("syns_per_source", change.settings.syns_per_source);
+  write_named("redials_per_s", change.settings.redials_per_s);
   write_named("for_s", change.for_s);
   for (const Prefix& prefix : change.prefixes) writer.write(prefix);
   return digest(bytes);

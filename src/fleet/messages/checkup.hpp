@@ -106,16 +106,57 @@ struct ReadinessProbe {
   }
 };
 
+// How a backend's servers keep up with new connections.
+struct Intake {
+  // While a queue stands, the rate at which it is being served. Otherwise the best rate of the last second.
+  uint32_t per_second = 0;
+  uint16_t queue_ms = 0;  // Zero unless one stands.
+
+  friend bool operator==(Intake, Intake) = default;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.per_second);
+    field(2, self.queue_ms);
+  }
+};
+
+// An heir holds the list of a gate that it no longer hears.
+struct SilentList {
+  Ipv4 gate;
+  uint32_t untold = 0;         // Clients in the heir's own half that have yet to be sent a reset.
+  bool needs_removal = false;  // It has resets left to send, and only a removal allows them.
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.gate);
+    field(2, self.untold);
+    field(3, self.needs_removal);
+  }
+};
+
+// A gate has sent keepalives to a sample of its clients, to see how many of their packets still arrive.
+struct ClientSample {
+  uint16_t asked = 0;
+  uint16_t answered = 0;
+
+  static void fields(auto& self, auto& field) {
+    field(1, self.asked);
+    field(2, self.answered);
+  }
+};
+
 // The part of a gate's answer that only controllers get.
 struct GateFindings {
   static constexpr size_t max_list_senders = 16;
+  static constexpr size_t max_silent_lists = 32;
 
   uint32_t looks = 0;              // How often this process has examined its servers. It wraps.
   uint32_t unready = 0;            // A bit for each of the poll's readiness probes that found no server.
-  std::vector<Ipv4> list_senders;  // Gates whose wills it holds, and which it still hears.
+  std::vector<Ipv4> list_senders;  // Gates whose lists it holds, and which it still hears.
   uint32_t spared = 0;             // Connections at doors that take no new ones, which a rebalance leaves alone.
   bool holds_drain = false;  // Its drain is older than its programs, and closes nothing until it is asked for again.
   bool is_on_trial = false;  // A door may have a fault that it has had no time to find.
+  std::vector<SilentList> silent_lists;
+  std::optional<ClientSample> sample;  // If one has just been taken.
 
   static void fields(auto& self, auto& field) {
     field(1, self.looks);
@@ -124,6 +165,8 @@ struct GateFindings {
     field(4, self.spared);
     field(5, self.holds_drain);
     field(6, self.is_on_trial);
+    field(110, self.silent_lists, max_silent_lists);
+    field(111, self.sample);
   }
 };
 

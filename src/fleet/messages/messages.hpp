@@ -82,6 +82,7 @@ struct Poll {
   uint32_t doors_left_behind = 0;  // As in Laggards.
   bool clears = false;             // The sender answers AskResetCheck, which a balancer of 0.6.0 does not.
   bool is_controllers = false;     // The gate's fleet.toml may be older than the sender.
+  uint16_t sample_size = 0;        // A controller wants a ClientSample of so many.
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -99,6 +100,7 @@ struct Poll {
     field(21, self.doors_left_behind);
     field(22, self.clears);
     field(23, self.is_controllers);
+    field(110, self.sample_size);
     field(50, self.early_pages);
     field(60, self.readiness_probes, ReadinessProbe::max_asked);
   }
@@ -131,6 +133,7 @@ struct GateStatus {
   std::vector<uint32_t> maybe_served;
   std::optional<uint32_t> answered;  // SYNs that this process has seen answered, without their copies. It wraps.
   uint32_t doors_that_reply = 0;     // A bit for each at which the server answers most of the connections that last.
+  Intake intake;
 
   [[nodiscard]] double reported_load() const {
     const auto exact = std::bit_cast<double>(exact_load);
@@ -165,6 +168,7 @@ struct GateStatus {
     field(26, self.doors_that_reply);
     field.fixed(27, self.exact_load);
     field(47, self.answered);
+    field(110, self.intake);
   }
 };
 
@@ -187,7 +191,8 @@ struct PollAnswer {
                         (status.is_unwatched || status.warming_ms || status.exact_load != 0 ? 6 : 0);
     const auto room_for = [](const std::vector<uint32_t>& counts) { return counts.empty() ? 0 : counts.size() + 2; };
     const size_t for_served = room_for(status.served) + room_for(status.maybe_served) +
-                              (status.doors_that_reply != 0 ? 2 : 0) + (status.answered ? 2 : 0);
+                              (status.doors_that_reply != 0 ? 2 : 0) + (status.answered ? 2 : 0) +
+                              (status.intake != Intake{} ? 4 : 0);
     constexpr size_t for_arrivals = path_counters / 4 + 4;
     const auto is_named = [](const Ailment& ailment) { return ailment.door.called != 0; };
     const size_t for_ailments =

@@ -45,6 +45,7 @@ Row of_member(const Row& row, const Records& ours, const Records& theirs, Foundi
   const bool is_left_out = member.ours.presence.value == Presence::in && now.backend.state > BackendState::draining;
   if (!is_left_out) member.keep(&MemberRecord::presence, listed);
   member.carry(&MemberRecord::ended, &MemberRecord::presence);
+  member.carry(&MemberRecord::evicted, &MemberRecord::presence);
   member.keep_each(&MemberRecord::drain, &MemberRecord::weight, &MemberRecord::pool, &MemberRecord::max_connections,
                    &MemberRecord::zone);
   return member.row();
@@ -55,7 +56,8 @@ Row of_service(const Row& row, const Records& theirs, Foundings later) {
   service.keep(&ServiceRecord::exists, list_key(default_name).in(theirs).services.date);
   service.keep_each(&ServiceRecord::ipv4, &ServiceRecord::ipv6, &ServiceRecord::stamps, &ServiceRecord::listed,
                     &ServiceRecord::drain_deadline_s, &ServiceRecord::balance, &ServiceRecord::slow_start_s,
-                    &ServiceRecord::evict_silent_after_s, &ServiceRecord::syns_per_source, &ServiceRecord::removal);
+                    &ServiceRecord::evict_silent_after_s, &ServiceRecord::syns_per_source,
+                    &ServiceRecord::redials_per_s, &ServiceRecord::removal);
   service.carry(&ServiceRecord::closing, &ServiceRecord::removal);
   service.carry(&ServiceRecord::ended, &ServiceRecord::removal);
   return service.row();

@@ -76,6 +76,7 @@ struct ServiceRecord {
   Dated<uint32_t> slow_start_s;  // Zero turns off this and the next two.
   Dated<uint32_t> evict_silent_after_s;
   Dated<uint32_t> syns_per_source;
+  Dated<uint32_t> redials_per_s;
   Dated<DrainOrder> removal;
 
   // The rest are the controllers' own findings, and never overrule a request.
@@ -98,6 +99,7 @@ struct ServiceRecord {
     field(21, self.closing);
     field(22, self.ended);
     field(23, self.held);
+    field(110, self.redials_per_s);
   }
 };
 

@@ -93,7 +93,7 @@ void read_settings(SignedSet& view, const Records& records, std::string_view ser
   }
   const ServiceRecord record = service_key(service).in(records);
   view.policy = {record.balance.value, record.slow_start_s.value, record.evict_silent_after_s.value,
-                 record.syns_per_source.value};
+                 record.syns_per_source.value, record.redials_per_s.value};
   FleetSettings& settings = view.set.settings = {record.stamps.value_or(true)};
   const std::string listeners = keys_of(service_document(service), RecordKind::listener);
   for (const std::string& prefix : {fleet_key().text, service_key(service).text, listeners}) {

@@ -20,11 +20,13 @@ inline constexpr std::array balance_names = {"weight", "connections", "load"};
 struct Policy {
   static constexpr uint32_t max_seconds = 24 * 3600;
   static constexpr uint32_t max_syns_per_source = 10'000;
+  static constexpr uint32_t max_redials_per_s = 1'000'000;
 
   Balance balance = Balance::weight;
   uint32_t slow_start_s = 0;  // Zero turns off this and the next.
   uint32_t evict_silent_after_s = 0;
   uint32_t syns_per_source = 0;  // In a second, at each balancer. Zero means no limit.
+  uint32_t redials_per_s = 0;    // The most of a dead backend's clients to reset for each survivor. Zero is automatic.
 
   friend bool operator==(const Policy&, const Policy&) = default;
 };

@@ -128,7 +128,7 @@ void Heir::handle(const Received& received, std::span<const VerifyingKey> keys, 
   }
   const ListUpdates* wills = std::get_if<ListUpdates>(&received.message);
   if (wills == nullptr) return;
-  if (wills->will) take(received.from, *wills->will, now);
+  if (wills->list) take(received.from, *wills->list, now);
   if (wills->successor) take(received.from, *wills->successor, now);
 }
 
@@ -165,7 +165,7 @@ void Heir::overhear(Ipv4 source, ByteView datagram) {
   const auto first = estates_.lower_bound({source, 0});
   if (first == estates_.end() || first->first.first != source) return;
   const std::optional<Received> unproven = peek(datagram);
-  const ConnectionList* will = unproven ? part_of(unproven->message, &ListUpdates::will) : nullptr;
+  const ConnectionList* will = unproven ? part_of(unproven->message, &ListUpdates::list) : nullptr;
   if (will == nullptr) return;
   for (Estate& estate : estates_of({source, will->life})) {
     estate.silent_for = {};

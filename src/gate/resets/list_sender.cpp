@@ -1,24 +1,19 @@
 #include "gate/resets/list_sender.hpp"
 
+#include <bit>
+#include <ranges>
+
 #include "fleet/records/schema.hpp"
 
 namespace hover {
 namespace {
 
-// A notice comes just before its socket opens or closes.
-constexpr Duration settling_time = 20ms;
-constexpr size_t most_noticed = 1 << 18;  // A socket dump finds the rest.
-
 // Polls and lookups wait for a tick, so each does a millisecond or two of this work at most.
-constexpr size_t reads_per_tick = 512;
 constexpr size_t most_unconfirmed = 32;
+constexpr size_t placed_per_tick = 16'384;
 
-constexpr size_t socket_entries_per_tick = 8'192;
-
-// A client whose line is a little out of date is still told, after one more round trip.
-constexpr Duration moving_interval = 2s;
-constexpr Duration sweep_interval = 30s;
-constexpr double rereads_per_second = 5'000;  // Of each of those two kinds.
+// Two heirs tell so many clients in about two seconds. Each further part costs two more streams of messages.
+constexpr size_t connections_per_part = 1 << 17;
 
 constexpr Duration heartbeat_interval = 1s;
 constexpr Duration resend_after = 500ms;
@@ -41,13 +36,12 @@ std::vector<const Backend*> ring_from(const SignedSet& set, Ipv4 self) {
   return ring;
 }
 
-// The first member with the fewest drawbacks, from so many `thirds` of the way round. `best` may be null, and wins a
-// tie.
-const Backend* best_in(const std::vector<const Backend*>& ring, size_t thirds, const Backend* best, Ipv4 taken,
+// The first other member with the fewest drawbacks, from `start` on. `best` may be null, and wins a tie.
+const Backend* best_in(const std::vector<const Backend*>& ring, size_t start, const Backend* best, const auto& is_taken,
                        const auto& drawbacks) {
   for (size_t step = 0; step < ring.size(); ++step) {
-    const Backend* one = ring[((thirds * ring.size() + 1) / 3 + step) % ring.size()];
-    if (one == ring.front() || one->address == taken) continue;
+    const Backend* one = ring[(start + step) % ring.size()];
+    if (one == ring.front() || is_taken(one->address)) continue;
     if (best == nullptr || drawbacks(one) < drawbacks(best)) best = one;
   }
   return best;
@@ -55,103 +49,79 @@ const Backend* best_in(const std::vector<const Backend*>& ring, size_t thirds, c
 
 }  // namespace
 
-void ListSender::Copy::queue(uint32_t line) {
+void ListSender::Copy::queue(uint32_t place) {
   if (!heir) return;
-  if (line >= is_unsent.size()) is_unsent.resize(line + 1);
-  if (!is_unsent[line]) unsent.push_back(line);
-  is_unsent[line] = true;
+  if (place >= is_unsent.size()) is_unsent.resize(place + 1);
+  if (!is_unsent[place]) unsent.push_back(place);
+  is_unsent[place] = true;
 }
 
-void ListSender::note(const Flow& flow, Instant now) {
-  if (noticed_.size() < most_noticed) noticed_.emplace_back(now + settling_time, flow);
+bool ListSender::Copy::is_usable() const { return was_whole && unanswered_for <= replace_heir_after; }
+
+void ListSender::Part::put(uint32_t place, uint32_t line) {
+  lines[place] = line;
+  if (line == vacant) vacancies.push_back(place);
+  for (Copy& copy : copies) copy.queue(place);
 }
 
-void ListSender::note_socket_dump(const SocketDump& socket_dump) {
-  if (!unchecked_.empty()) return;
-  socket_dump_ = socket_dump;
-  unchecked_ = socket_dump_.live();
-  has_socket_dump_ = true;
-}
+ListEntry ListSender::entry_at(uint32_t line) const { return line != Part::vacant ? connections_[line] : ListEntry{}; }
 
-void ListSender::read_sockets(std::span<const Flow> flows, Instant now) {
-  std::vector<SocketName> names;
-  for (const Flow& flow : flows) {
-    const Address service = address_for(gate_, flow);
-    service ? names.push_back({service, flow}) : amend(flow, {}, now);
+void ListSender::follow_connections() {
+  places_.resize(connections_.lines());
+  for (const uint32_t line : connections_.take_changed()) place(line);
+  for (const size_t end = std::min(places_.size(), placed_ + placed_per_tick); placed_ < end; ++placed_) {
+    if (!places_[placed_].is_set) place(placed_);
   }
-  const std::vector<SocketView> sockets = host_.sockets(names);
-  for (size_t index = 0; index < names.size(); ++index) amend(names[index].flow, sockets[index], now);
 }
 
-void ListSender::amend(const Flow& flow, const SocketView& socket, Instant now) {
-  if (socket.is_away) return;
-  const uint64_t hash = hash_flow(tables_.key, flow).bits;
-  auto listed = line_by_hash_.find(hash);
-  if (socket.state != SocketState::open) {
-    if (listed == line_by_hash_.end()) return;
-    write(listed->second, {}, now);
-    vacant_.push_back(listed->second);
-    line_by_hash_.erase(listed);
-    return;
+// The line may have been given to another connection, which belongs in another part.
+void ListSender::place(uint32_t line) {
+  const ListEntry entry = entry_at(line);
+  const uint8_t index = parts_.size() > 1 ? ListPart::index_for(hash_flow(tables_.key, entry.flow), parts_.size()) : 0;
+  Place& place = places_[line];
+  if (place.is_set && (!entry || place.part != index)) {
+    parts_[place.part].put(place.index, Part::vacant);
+    place = {};
   }
-  if (listed == line_by_hash_.end()) {
-    if (vacant_.empty()) {
-      if (lines_.size() == ConnectionList::max_lines) return;
-      vacant_.push_back(lines_.size());
-      lines_.emplace_back();
-      is_moving_.push_back(false);
+  if (!entry) return;
+  Part& part = parts_[index];
+  if (!place.is_set) {
+    if (part.vacancies.empty()) {
+      if (part.lines.size() == ConnectionList::max_lines) return;
+      part.vacancies.push_back(part.lines.size());
+      part.lines.emplace_back();
     }
-    listed = line_by_hash_.emplace(hash, vacant_.back()).first;
-    vacant_.pop_back();
+    place = {part.vacancies.back(), index, true};
+    part.vacancies.pop_back();
   }
-  write(listed->second, {flow, socket.send_next, socket.receive_next}, now);
+  part.put(place.index, line);
 }
 
-void ListSender::write(uint32_t line, const ListEntry& list_entry, Instant now) {
-  if (std::exchange(lines_[line], list_entry) == list_entry) return;
-  for (Copy& copy : copies_) copy.queue(line);
-  if (!list_entry || is_moving_[line]) return;
-  is_moving_[line] = true;
-  moving_.emplace_back(now + moving_interval, line);
-}
-
-void ListSender::read_new(Instant now) {
-  std::vector<Flow> flows;
-  for (; flows.size() < reads_per_tick && !noticed_.empty() && noticed_.front().first <= now; noticed_.pop_front())
-    flows.push_back(noticed_.front().second);
-  for (size_t checked = 0; checked < socket_entries_per_tick && flows.size() < reads_per_tick && !unchecked_.empty();
-       ++checked) {
-    const Flow& flow = unchecked_.front().flow;
-    unchecked_ = unchecked_.subspan(1);
-    if (!line_by_hash_.contains(hash_flow(tables_.key, flow).bits)) flows.push_back(flow);
-  }
-  read_sockets(flows, now);
-  is_busy_ = flows.size() == reads_per_tick || !unchecked_.empty();
-  if (!unchecked_.empty() || !std::exchange(has_socket_dump_, false)) return;
-  socket_dump_ = {};
-  lists_all_ = true;
-}
-
-void ListSender::read_again(Duration elapsed, Instant now) {
-  const double most = std::min<double>(rereads_per_second * (elapsed / 1.0s), reads_per_tick);
-  std::vector<Flow> flows;
-  const auto reread = [&](size_t line) {
-    if (const ListEntry list_entry = lines_[line]) flows.push_back(list_entry.flow);
+// New parts make a new edition, which is copied afresh. So their number doubles, and falls only at a quarter.
+void ListSender::choose_parts(const SignedSet& set) {
+  const auto parts_for = [](size_t connections) {
+    return std::min<size_t>(std::bit_ceil(1 + connections / connections_per_part), ListPart::most);
   };
-  for (int reads = 0; reads < most && !moving_.empty() && moving_.front().first <= now; ++reads) {
-    const uint32_t line = moving_.front().second;
-    moving_.pop_front();
-    is_moving_[line] = false;
-    reread(line);
+  const size_t open = connections_.open_count();
+  const size_t wanted = std::clamp(parts_.size(), parts_for(open), parts_for(4 * open));
+  if (wanted == 1 && parts_.size() == 1) return;
+  const size_t others = std::ranges::count_if(set.set.backends, &Backend::is_member) - 1;
+  const size_t possible = set.is_upgrade_finished() ? std::bit_floor(std::max<size_t>(others / 2, 1)) : 1;
+  wants_newer_set_ = wanted > possible;
+  const size_t parts = std::min(wanted, possible);
+  if (parts == parts_.size()) return;
+  const std::vector<Part> former = std::exchange(parts_, std::vector<Part>(parts));
+  for (size_t index = 0; index < std::min(parts, former.size()); ++index) {
+    for (const size_t rank : {0, 1}) parts_[index].copies.at(rank).heir = former[index].copies.at(rank).heir;
   }
-  sweeps_due_ +=
-      std::min<double>(static_cast<double>(lines_.size()) * (elapsed / 1.0s) / (sweep_interval / 1.0s), most);
-  while (sweeps_due_ >= 1) {
-    --sweeps_due_;
-    next_swept_ = (next_swept_ + 1) % lines_.size();
-    reread(next_swept_);
-  }
-  read_sockets(flows, now);
+  edition_ = remix(edition_);
+  places_.assign(places_.size(), {});
+  placed_ = 0;
+}
+
+bool ListSender::is_heir(Ipv4 gate) const {
+  return std::ranges::any_of(parts_,
+                             [&](const Part& part) { return std::ranges::count(part.copies, gate, &Copy::heir) != 0; });
 }
 
 // Neighbours in the ring tend to fail together, so the heirs are sought a third and two thirds of the way round. With
@@ -163,6 +133,8 @@ void ListSender::choose_heirs(const SignedSet& set, Instant now) {
   id_ = self->id;
   drain_date_ = member_key(default_name, tables_.self).in(set.copy->records).drain.date;
   absl::erase_if(failed_at_, [&](const auto& one) { return now - one.second > failure_remembered_for; });
+  wants_newer_set_ = false;
+  choose_parts(set);
 
   // The less the better.
   const auto drawbacks = [&, zone = set.terms_of(id_).zone](const Backend* one) {
@@ -171,24 +143,22 @@ void ListSender::choose_heirs(const SignedSet& set, Instant now) {
                      !zone.empty() && set.terms_of(one->id).zone == zone);
   };
   constexpr std::pair none(Instant::min(), false);
-  wants_newer_set_ = false;
-  for (size_t rank = 0; rank < copies_.size(); ++rank) {
-    Copy& copy = copies_.at(rank);
-    if (copy.unanswered_for > replace_heir_after) failed_at_[copy.heir] = now;
-    wants_newer_set_ = wants_newer_set_ || copy.changed_at > set.set.counter;
-    const Backend* best = copy.heir ? set.set.find(copy.heir) : nullptr;
-    if (best != nullptr && !best->is_member()) best = nullptr;
-    if (best != nullptr && drawbacks(best) == none) continue;
-    wants_newer_set_ = wants_newer_set_ || bool{copy.heir};
-    best = best_in(ring_from(set, tables_.self), rank + 1, best, copies_.at(1 - rank).heir, drawbacks);
-    wants_newer_set_ = wants_newer_set_ || best == nullptr;
-    if (const Ipv4 heir = best != nullptr ? best->address : Ipv4{}; heir != copy.heir) copy = {.heir = heir};
+  std::vector<const Backend*> ring;
+  for (const size_t rank : {0, 1}) {
+    for (Part& part : parts_) {
+      Copy& copy = part.copies.at(rank);
+      if (copy.unanswered_for > replace_heir_after) failed_at_[copy.heir] = now;
+      wants_newer_set_ = wants_newer_set_ || copy.changed_at > set.set.counter;
+      const Backend* best = copy.heir ? set.set.find(copy.heir) : nullptr;
+      if (best != nullptr && !best->is_member()) best = nullptr;
+      if (best != nullptr && drawbacks(best) == none) continue;
+      if (ring.empty()) ring = ring_from(set, tables_.self);
+      best = best_in(ring, ((rank + 1) * ring.size() + 1) / 3, best, std::bind_front(&ListSender::is_heir, this),
+                     drawbacks);
+      wants_newer_set_ = wants_newer_set_ || copy.heir || best == nullptr;
+      if (const Ipv4 heir = best != nullptr ? best->address : Ipv4{}; heir != copy.heir) copy = {.heir = heir};
+    }
   }
-}
-
-void ListSender::queue_all(Copy& copy) const {
-  copy.was_whole = false;
-  for (uint32_t line = 0; line < lines_.size(); ++line) copy.queue(line);
 }
 
 void ListSender::take(Ipv4 from, const ListReceipt& receipt) {
@@ -196,28 +166,36 @@ void ListSender::take(Ipv4 from, const ListReceipt& receipt) {
     const auto age_ms = static_cast<uint32_t>(std::min<uint64_t>(host_.clock_ms() - started_ms_, UINT32_MAX));
     return channel_.send(from, ListUpdates{.successor = Successor{machine_, age_ms}}, {}, Aim::control_path);
   }
-  auto* copy = std::ranges::find(copies_, from, &Copy::heir);
-  if (copy == copies_.end()) {
-    // A former heir that is back may be a better choice than its stand-in, so it keeps its copy for now.
-    if (failed_at_.erase(from) != 0) return;
-    if (heirs() == 0 && !(lists_all_ && line_by_hash_.empty())) return;  // An old copy is better than none.
-    const ConnectionList revocation{.life = tables_.life, .edition = edition_, .serial = ++serial_, .is_revoked = true};
-    return channel_.send(from, ListUpdates{.will = revocation}, {}, Aim::control_path);
+  for (Part& part : parts_) {
+    for (Copy& copy : part.copies) {
+      if (copy.heir == from) return take(part, copy, receipt);
+    }
   }
-  if (receipt.edition != edition_ || copy->unconfirmed.erase(receipt.serial) == 0) return;
-  copy->unanswered_for = {};
-  copy->changed_at = receipt.changed_at;
-  failed_at_.erase(from);
-  if (std::exchange(copy->first_serial, receipt.first_serial) != receipt.first_serial) queue_all(*copy);
-  copy->was_whole = copy->was_whole || (lists_all_ && copy->unsent.empty());
+  // A former heir that is back may be a better choice than its stand-in, so it keeps its copy for now.
+  if (failed_at_.erase(from) != 0) return;
+  if (heirs() == 0 && !(lists_all() && connections_.open_count() == 0)) return;  // An old copy is better than none.
+  const ConnectionList revocation{.life = tables_.life, .edition = edition_, .serial = ++serial_, .is_revoked = true};
+  channel_.send(from, ListUpdates{.list = revocation}, {}, Aim::control_path);
 }
 
-// An heir that is not answering gets only heartbeats. A will that is empty needs none, and its heirs forget it.
-void ListSender::send(size_t rank, Instant now) {
-  Copy& copy = copies_.at(rank);
+void ListSender::take(Part& part, Copy& copy, const ListReceipt& receipt) {
+  if (receipt.edition != edition_ || copy.unconfirmed.erase(receipt.serial) == 0) return;
+  copy.unanswered_for = {};
+  copy.changed_at = receipt.changed_at;
+  failed_at_.erase(copy.heir);
+  if (std::exchange(copy.first_serial, receipt.first_serial) != receipt.first_serial) {
+    copy.was_whole = false;
+    for (uint32_t place = 0; place < part.lines.size(); ++place) copy.queue(place);
+  }
+  copy.was_whole = copy.was_whole || (lists_all() && copy.unsent.empty());
+}
+
+// An heir that is not answering gets only heartbeats. A list that is empty needs none, and its heirs forget it.
+void ListSender::send(uint8_t index, size_t rank, Instant now) {
+  Copy& copy = parts_[index].copies.at(rank);
   absl::erase_if(copy.unconfirmed, [&](const auto& one) {
     if (now - one.second.sent_at < resend_after) return false;
-    for (const uint32_t line : one.second.lines) copy.queue(line);
+    for (const uint32_t place : one.second.places) copy.queue(place);
     return true;
   });
   const bool is_answering = copy.first_serial != 0 && copy.unanswered_for < 2 * heartbeat_interval;
@@ -225,52 +203,68 @@ void ListSender::send(size_t rank, Instant now) {
   const bool is_new = copy.first_serial == 0 && copy.unanswered_for <= resend_after;
   bool must_send = is_new || now >= copy.sent_at + heartbeat_interval;
   while (std::exchange(must_send, false) ||
-         (is_answering && !copy.unsent.empty() && copy.unconfirmed.size() < most_unconfirmed)) {
-    ConnectionList will{tables_.life, edition_, ++serial_, id_, drain_date_, rank == 1};
-    will.machine = machine_;
-    will.is_whole = copy.was_whole;
-    will.is_forsaken = is_forsaken_;
-    will.clock_ms = static_cast<uint32_t>(host_.clock_ms());
-    Unconfirmed& sent = copy.unconfirmed[will.serial] = {now};
-    for (; is_answering && !copy.unsent.empty() && sent.lines.size() < ConnectionList::usual_amendments;
+         (is_answering && !copy.unsent.empty() && copy.unconfirmed.size() < most_unconfirmed / parts_.size())) {
+    ConnectionList list{tables_.life, edition_, ++serial_, id_, drain_date_, rank == 1};
+    list.machine = machine_;
+    list.is_whole = copy.was_whole && heirs() != 0;  // An earlier edition may hold what is now in other parts.
+    list.is_forsaken = is_forsaken_;
+    list.clock_ms = static_cast<uint32_t>(host_.clock_ms());
+    list.part = {index, static_cast<uint8_t>(parts_.size() - 1)};
+    Unconfirmed& sent = copy.unconfirmed[list.serial] = {now};
+    for (; is_answering && !copy.unsent.empty() && sent.places.size() < ConnectionList::usual_amendments;
          copy.unsent.pop_front()) {
-      const uint32_t line = copy.unsent.front();
-      copy.is_unsent[line] = false;
-      sent.lines.push_back(line);
-      will.amendments.push_back({line, lines_[line]});
+      const uint32_t place = copy.unsent.front();
+      copy.is_unsent[place] = false;
+      sent.places.push_back(place);
+      list.amendments.push_back({place, entry_at(parts_[index].lines[place])});
     }
-    amendments_sent_ += sent.lines.size();
+    amendments_sent_ += sent.places.size();
     copy.sent_at = now;
-    channel_.send(copy.heir, ListUpdates{.will = std::move(will)}, {}, Aim::control_path);
+    channel_.send(copy.heir, ListUpdates{.list = std::move(list)}, {}, Aim::control_path);
   }
   is_busy_ = is_busy_ || (is_answering && !copy.unsent.empty());
 }
 
 void ListSender::tick(const SharedSet& set, Duration elapsed, Instant now) {
-  read_new(now);
-  read_again(elapsed, now);
-  if (!set || !set->copy) return;  // In format 1, another gate may be of 0.5.0.
+  connections_.tick(elapsed, now);
+  follow_connections();
+  is_busy_ = connections_.is_busy() || placed_ < places_.size();
+  if (!set || !set->copy) return;
   // Balancers relay nothing for a backend that has left, not even its resets. So it falls silent, and its heirs act.
   const Backend* self = set->set.find(tables_.self);
   is_mute_ = (self == nullptr || !self->is_member()) && (is_mute_ || host_.reply_ways().has_relays());
   if (is_mute_) return;
-  if (line_by_hash_.empty()) {
+  const bool is_empty = connections_.open_count() == 0;
+  if (is_empty) {
     wants_newer_set_ = false;
   } else if (now >= choose_at_) {
     choose_heirs(*set, now);
   }
-  for (size_t rank = 0; rank < copies_.size(); ++rank) {
-    Copy& copy = copies_.at(rank);
-    const bool has_news = !copy.unsent.empty() || !copy.unconfirmed.empty();
-    if (!copy.heir || (line_by_hash_.empty() && (!has_news || copy.unanswered_for > replace_heir_after))) continue;
-    copy.unanswered_for += elapsed;
-    send(rank, now);
+  for (size_t index = 0; index < parts_.size(); ++index) {
+    for (const size_t rank : {0, 1}) {
+      Copy& copy = parts_[index].copies.at(rank);
+      const bool has_news = !copy.unsent.empty() || !copy.unconfirmed.empty();
+      if (!copy.heir || (is_empty && (!has_news || copy.unanswered_for > replace_heir_after))) continue;
+      copy.unanswered_for += elapsed;
+      send(index, rank, now);
+    }
   }
 }
 
 uint32_t ListSender::heirs() const {
-  return std::ranges::count_if(
-      copies_, [](const Copy& copy) { return copy.was_whole && copy.unanswered_for <= replace_heir_after; });
+  const auto heirs_of = [](const Part& part) { return std::ranges::count_if(part.copies, &Copy::is_usable); };
+  return std::ranges::min(parts_ | std::views::transform(heirs_of));
+}
+
+std::vector<Flow> ListSender::some_flows(size_t most, uint64_t random) const {
+  constexpr size_t most_looked_at = 65'536;
+  const size_t lines = connections_.lines();
+  const size_t step = std::max<size_t>(connections_.open_count() / std::max<size_t>(most, 1), 1);
+  std::vector<Flow> flows;
+  for (size_t offset = 0; offset < std::min(lines, step * most_looked_at) && flows.size() < most; offset += step) {
+    if (const ListEntry entry = entry_at((random % lines + offset) % lines)) flows.push_back(entry.flow);
+  }
+  return flows;
 }
 
 }  // namespace hover

@@ -1,39 +1,34 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
-
-#include <deque>
 
 #include "fleet/channel/channel.hpp"
-#include "gate/claims/socket_dump.hpp"
-#include "gate/host.hpp"
+#include "gate/resets/listed_connections.hpp"
 
 namespace hover {
 
-// Keeps this backend's will, which lists its connections with their sequence numbers, and copies it to two other gates.
-// If this host dies, those heirs reset its clients (gate/resets/heir.hpp). Nothing that is live depends on the will.
+// Copies the list of this backend's connections to other gates. If this host dies, those heirs reset its clients
+// (gate/resets/heir.hpp). Nothing that is live depends on the list.
 //
-// A connection is listed soon after it opens. Its numbers are read again every two seconds while they move, and seldom
-// once they have stopped.
+// The list has one part, or more on a dense backend, and each part goes to two heirs.
 class ListSender {
  public:
   // `edition` differs between starts. `machine` is as in Successor.
   ListSender(const GateView& gate, Host& host, Channel& channel, uint64_t edition, uint64_t machine)
-      : gate_(gate),
-        tables_(*gate.tables),
+      : tables_(*gate.tables),
         host_(host),
         channel_(channel),
         edition_(edition),
         machine_(machine),
-        started_ms_(host.clock_ms()) {}
+        started_ms_(host.clock_ms()),
+        connections_(gate, host) {}
 
-  // The flow's connection may have opened or closed.
-  void note(const Flow& flow, Instant now);
-  // Finds the connections that no notice told of.
-  void note_socket_dump(const SocketDump& socket_dump);
+  // These two are as in ListedConnections.
+  void note(const Flow& flow, Instant now) { connections_.note(flow, now); }
+  void note_socket_dump(const SocketDump& socket_dump) { connections_.note_socket_dump(socket_dump); }
+
   void take(Ipv4 from, const ListReceipt& receipt);
-  // As in Will.
+  // As in ConnectionList.
   void set_forsaken(bool is_forsaken) { is_forsaken_ = is_forsaken; }
   // `set` may be null.
   void tick(const SharedSet& set, Duration elapsed, Instant now);
@@ -42,17 +37,19 @@ class ListSender {
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   // Whether a newer set might offer better heirs. A gate otherwise fetches only the sets that concern it.
   [[nodiscard]] bool wants_newer_set() const { return wants_newer_set_; }
-  // How many heirs are answering, and have been given the whole will.
+  // How many heirs are answering and have been given their whole part, for the part that has the fewest.
   [[nodiscard]] uint32_t heirs() const;
   [[nodiscard]] uint64_t amendments_sent() const { return amendments_sent_; }
+  // Up to `most` of the connections, evenly spaced from a place that `random` picks.
+  [[nodiscard]] std::vector<Flow> some_flows(size_t most, uint64_t random) const;
 
  private:
   struct Unconfirmed {
     Instant sent_at;
-    std::vector<uint32_t> lines;
+    std::vector<uint32_t> places;
   };
 
-  // One heir's copy.
+  // One heir's copy of a part.
   struct Copy {
     Ipv4 heir;
     uint64_t first_serial = 0;  // As in ListReceipt. Zero until the heir has answered.
@@ -61,22 +58,40 @@ class ListSender {
     Duration unanswered_for{};
     Instant sent_at = Instant::min();
     std::deque<uint32_t> unsent;
-    std::vector<bool> is_unsent;                         // By line.
+    std::vector<bool> is_unsent;                         // By place.
     absl::btree_map<uint64_t, Unconfirmed> unconfirmed;  // By serial.
 
-    void queue(uint32_t line);
+    void queue(uint32_t place);
+    [[nodiscard]] bool is_usable() const;
   };
 
-  void read_sockets(std::span<const Flow> flows, Instant now);
-  void amend(const Flow& flow, const SocketView& socket, Instant now);
-  void write(uint32_t line, const ListEntry& list_entry, Instant now);
-  void read_new(Instant now);
-  void read_again(Duration elapsed, Instant now);
-  void choose_heirs(const SignedSet& set, Instant now);
-  void queue_all(Copy& copy) const;
-  void send(size_t rank, Instant now);
+  // Its heirs know a connection by its place here, so their copies are dense.
+  struct Part {
+    static constexpr uint32_t vacant = UINT32_MAX;
 
-  GateView gate_;
+    std::deque<uint32_t> lines;  // By place.
+    std::vector<uint32_t> vacancies;
+    std::array<Copy, 2> copies;
+
+    void put(uint32_t place, uint32_t line);
+  };
+
+  struct Place {
+    uint32_t index : 24 = 0;
+    uint32_t part : 7 = 0;
+    bool is_set : 1 = false;
+  };
+
+  [[nodiscard]] ListEntry entry_at(uint32_t line) const;
+  void follow_connections();
+  void place(uint32_t line);
+  void choose_parts(const SignedSet& set);
+  void choose_heirs(const SignedSet& set, Instant now);
+  [[nodiscard]] bool is_heir(Ipv4 gate) const;
+  [[nodiscard]] bool lists_all() const { return connections_.lists_all() && placed_ == connections_.lines(); }
+  void take(Part& part, Copy& copy, const ListReceipt& receipt);
+  void send(uint8_t index, size_t rank, Instant now);
+
   const GateTables& tables_;
   Host& host_;
   Channel& channel_;
@@ -86,19 +101,10 @@ class ListSender {
   uint64_t serial_ = 0;
   BackendId id_ = {};
   Date drain_date_;
-  std::deque<ListEntry> lines_;
-  std::vector<uint32_t> vacant_;
-  absl::flat_hash_map<uint64_t, uint32_t> line_by_hash_;
-  std::deque<std::pair<Instant, Flow>> noticed_;
-  SocketDump socket_dump_;
-  std::span<const SocketEntry> unchecked_;  // The rest of that.
-  bool lists_all_ = false;                  // It has been through a socket dump.
-  bool has_socket_dump_ = false;
-  std::deque<std::pair<Instant, uint32_t>> moving_;  // Lines that changed at their last reading, and their next.
-  std::vector<bool> is_moving_;                      // By line.
-  size_t next_swept_ = 0;
-  double sweeps_due_ = 0;
-  std::array<Copy, 2> copies_;
+  ListedConnections connections_;
+  std::deque<Place> places_;  // By line.
+  size_t placed_ = 0;         // The lines from here on have yet to be looked at.
+  std::vector<Part> parts_{1};
   absl::flat_hash_map<Ipv4, Instant> failed_at_;  // Gates that were heirs, and stopped answering.
   Instant choose_at_ = Instant::min();
   uint64_t amendments_sent_ = 0;

@@ -54,10 +54,11 @@ HOVER_INLINE bool has_sleeper(const wait_queue_head* queue) {
   return false;
 }
 
-// The connection that has waited longest at any of the listeners that share a port.
+// The connection that has waited longest at any of the listeners that share a port, and how many wait in all.
 struct Oldest {
   uint32_t name = 0;
   uint32_t since = 0;  // In jiffies.
+  uint32_t waiting = 0;
 
   // It never branches, or Linux 6.12's verifier would follow each mix of listeners. An empty queue reads as zeros.
   HOVER_INLINE void look_at(const void* listener) {
@@ -73,10 +74,11 @@ struct Oldest {
     asm("" : "+r"(takes));
     name = (name & ~takes) | ((isn | 1) & takes);
     since = (since & ~takes) | (opened & takes);
+    waiting += HOVER_FIELD(struct_around<sock>(listener)->sk_ack_backlog);
   }
 };
 
-HOVER_INLINE uint32_t find_oldest(const sock* listener) {
+HOVER_INLINE uint64_t find_oldest(const sock* listener) {
   constexpr uint32_t most_listeners = 256;  // Any more are seen only by chance.
   Oldest oldest;
   const sock_reuseport* group = HOVER_FIELD(listener->sk_reuseport_cb);
@@ -89,8 +91,9 @@ HOVER_INLINE uint32_t find_oldest(const sock* listener) {
     oldest.look_at(HOVER_FIELD(member->next));
     return false;
   });
+  const uint32_t in_group = oldest.waiting;
   oldest.look_at(listener);
-  return oldest.name;
+  return uint64_t{size != 0 ? in_group : oldest.waiting} << 32 | oldest.name;
 }
 
 }  // namespace detail
@@ -99,12 +102,16 @@ HOVER_INLINE QueueView view_queue(bpf_sock* listener) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, listener);
   if (tcp == nullptr || listener->state != BPF_TCP_LISTEN) return {};
   const auto* waiters = detail::struct_around<wait_queue_head>(HOVER_FIELD(reinterpret_cast<const sock*>(tcp)->sk_wq));
-  return {view_listener(listener), !detail::has_sleeper(waiters)};
+  const auto* queue = reinterpret_cast<const sock*>(tcp);
+  const uint64_t places = uint64_t{HOVER_FIELD(queue->sk_max_ack_backlog)} + 1;
+  const auto percent_full = static_cast<uint8_t>(uint64_t{100} * HOVER_FIELD(queue->sk_ack_backlog) / places);
+  return {view_listener(listener), !detail::has_sleeper(waiters), percent_full};
 }
 
-// For QueueView::oldest, of the SocketQuestion at `at`. As a global function its loop is verified only once.
+// QueueView::waiting above QueueView::oldest, for the SocketQuestion at `at`. As a global function its loop is verified
+// only once.
 // NOLINTNEXTLINE(misc-definitions-in-headers)
-extern "C" [[gnu::noinline]] int hover_find_oldest(__sk_buff* buffer, uint32_t at) {
+extern "C" [[gnu::noinline]] uint64_t hover_find_oldest(__sk_buff* buffer, uint32_t at) {
   Address service;
   Flow flow;
   if (!read_bytes(buffer, at + __builtin_offsetof(SocketQuestion, service), &service, sizeof service) ||
@@ -115,9 +122,9 @@ extern "C" [[gnu::noinline]] int hover_find_oldest(__sk_buff* buffer, uint32_t a
   if (listener == nullptr) return 0;
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, listener);
   const bool listens = tcp != nullptr && listener->state == BPF_TCP_LISTEN;
-  const uint32_t oldest = listens ? detail::find_oldest(reinterpret_cast<const sock*>(tcp)) : 0;
+  const uint64_t oldest = listens ? detail::find_oldest(reinterpret_cast<const sock*>(tcp)) : 0;
   call<long>(BPF_FUNC_sk_release, listener);
-  return static_cast<int>(oldest);
+  return oldest;
 }
 
 }  // namespace hover

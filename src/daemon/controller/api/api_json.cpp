@@ -71,7 +71,8 @@ json::value settings_json(const std::optional<ServiceSettings>& settings, const 
           {"balance", to_string(policy.balance)},
           {"slow_start_s", policy.slow_start_s},
           {"evict_silent_after_s", policy.evict_silent_after_s},
-          {"syns_per_source", policy.syns_per_source}};
+          {"syns_per_source", policy.syns_per_source},
+          {"redials_per_s", policy.redials_per_s}};
 }
 
 json::value text_json(const std::string& text) { return known_if(!text.empty(), text); }

@@ -58,7 +58,8 @@ SettingsEdit settings_edit_in(const json::object& object) {
                     .balance = balance_in(object),
                     .slow_start_s = number_in(object, "slow_start_s", 0, Policy::max_seconds),
                     .evict_silent_after_s = number_in(object, "evict_silent_after_s", 0, Policy::max_seconds),
-                    .syns_per_source = number_in(object, "syns_per_source", 0, Policy::max_syns_per_source)};
+                    .syns_per_source = number_in(object, "syns_per_source", 0, Policy::max_syns_per_source),
+                    .redials_per_s = number_in(object, "redials_per_s", 0, Policy::max_redials_per_s)};
   if (const auto mtu = number_in(object, "mtu", least_mtu, UINT16_MAX)) edit.mtu = std::min(*mtu, largest_mtu);
   const auto both = std::ranges::find_first_of(edit.add_ports, edit.remove_ports);
   if (both != edit.add_ports.end()) throw Error("remove_ports: {} is to be added too; keep one", *both);
@@ -90,7 +91,7 @@ Names fields_of(Op op) {
   Names names = {"op", op == Op::stamps ? "enabled" : "backends"};
   if (op == Op::settings) {
     names = {"op", "ipv4", "ipv6", "add_ports", "remove_ports", "drain_deadline_s", "mtu"};
-    names.insert(names.end(), {"balance", "slow_start_s", "evict_silent_after_s", "syns_per_source"});
+    names.insert(names.end(), {"balance", "slow_start_s", "evict_silent_after_s", "syns_per_source", "redials_per_s"});
   }
   if (op == Op::add_service) names = {"op", "service", "ipv4", "ipv6", "ports", "pool", "split"};
   if (op == Op::split) names = {"op", "service", "ports", "split"};

@@ -13,8 +13,10 @@ namespace hover {
 struct QueueView {
   Listener listener = Listener::none;
   bool unattended = false;  // No thread sleeps on it: the server is busy, or frozen.
+  uint8_t percent_full = 0;
   uint32_t oldest =
       0;  // Names the connection that has waited longest, at any listener of the port. Zero if there is none.
+  uint32_t waiting = 0;  // At all of them.
 };
 
 // A probe is a handshake that the gate plays to its own kernel, as it does for a splice. But its last ACK stands one
