@@ -258,6 +258,7 @@ def cut_power(plane, programs):
     plane.wait_for_voters()
 
 
+@pytest.mark.slow
 def test_controllers_upgrade_one_at_a_time_and_go_back(old_plane, old):
     plane = old_plane
     with writing(plane) as acknowledged:
@@ -272,6 +273,7 @@ def test_controllers_upgrade_one_at_a_time_and_go_back(old_plane, old):
 
 
 @pytest.mark.parametrize("upgraded", [1, 2])
+@pytest.mark.slow
 def test_power_cut_and_lost_disks_in_the_middle_of_an_upgrade(old_plane, old, upgraded):
     plane = old_plane
     programs = [old] * (3 - upgraded) + [HOVER] * upgraded

@@ -10,6 +10,7 @@ from conftest import eventually
 from hosts import BACKENDS, OPERATOR, PHONES, Phones
 from releases import GOLDEN, LAST, NODES, Upgrade
 
+pytestmark = pytest.mark.slow  # They need the last release, which takes minutes to build.
 site = hosts.site
 GATES_LAST, GATES_FIRST = ("controller", "balancer", "gate"), ("gate", "balancer", "controller")
 BOTH_ENGINES = pytest.mark.parametrize("fleet", ["", "--interface none"], ids=["xdp", "threads"], indirect=True)

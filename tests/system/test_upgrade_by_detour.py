@@ -10,6 +10,7 @@ from releases import LabReleases
 FIRST_BALANCER = "10.0.16.1"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relays", ["old", "new"])
 def test_a_detour_outlasts_its_gates_way_back_and_its_upgrade(tmp_path, monkeypatch, relays):
     releases = LabReleases(tmp_path, monkeypatch, "old")  # So the upgrade is not finished.

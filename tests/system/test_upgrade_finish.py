@@ -10,6 +10,8 @@ from conftest import eventually
 from control_plane import HOVER, ControlPlane, backend, wait_for_more, writing
 from releases import last_program
 
+pytestmark = pytest.mark.slow  # They need the last release, which takes minutes to build.
+
 
 @pytest.fixture
 def plane(tmp_path):

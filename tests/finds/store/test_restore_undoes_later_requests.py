@@ -112,6 +112,7 @@ def test_a_restore_after_a_recovery_under_any_release_keeps_the_settings_of_both
 
 
 @pytest.mark.parametrize("balancer", ["restarted", "silent"])
+@pytest.mark.slow
 def test_a_recovery_takes_the_newer_set_of_a_balancer_on_the_last_release(tmp_path, balancer):
     """Not a find: a check. The last disk lags, and the balancer starts with the controllers or after them."""
     old = last_program(tmp_path)
