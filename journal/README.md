@@ -93,6 +93,15 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [still-connected](still-connected.md) | One census says who is still connected, for drains, caps and addresses |
 | [blaming-a-server](blaming-a-server.md) | A server is blamed only for what it did |
 
+## Containers
+
+| Entry | Decision |
+| --- | --- |
+| [aliases](endpoints/aliases.md) | An endpoint is known by a hash of its name, and has a `Gate` of its own |
+| [slots](endpoints/slots.md) | One copy of the programs serves all of a node's endpoints |
+| [side-doors](endpoints/side-doors.md) | Packets reach a container by a veth of the gate's own |
+| [ids](endpoints/ids.md) | A node reuses its own ids |
+
 ## The control plane
 
 | Entry | Decision |

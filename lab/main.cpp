@@ -84,6 +84,8 @@ void add_up(CLI::App& app, Arguments& given) {
       ->transform(between(0, max_lab_balancers));
   up->add_option("--spare-backends", fleet.spare_backends, "Running, but outside the set until an `add`")
       ->transform(between(0, max_lab_backends));
+  up->add_option("--endpoints", fleet.endpoints, "Each backend is a node with so many, each with its own chat server")
+      ->transform(between(0, most_endpoints));
   up->add_option("--weights", fleet.weights, "Repeated over the backends in order, such as 1,2")
       ->delimiter(',')
       ->transform(between<int>(1, max_weight));

@@ -39,6 +39,7 @@ inline constexpr std::uint32_t service_block = ipv4(172, 31, 0, 0);
 inline constexpr std::uint32_t service_block_mask = 0xffff'fc00;
 inline constexpr std::string_view service_prefix6 = "2001:db8:5::";
 inline constexpr std::uint16_t vip_port = 5222;
+inline constexpr std::uint16_t endpoint_port = 8222;  // At which endpoints' chat servers listen.
 inline constexpr std::uint32_t fabric_address = ipv4(10, 0, 0, 1);
 inline constexpr int lab_mtu = 1500;
 
@@ -89,6 +90,11 @@ struct Folder {
   [[nodiscard]] std::filesystem::path pins() const { return memory() / "pins"; }
   [[nodiscard]] std::filesystem::path disk(Node node) const {
     return (node.kind == NodeKind::gate ? memory() : disks()) / name_of(node);
+  }
+  // Links to the endpoints' namespaces.
+  [[nodiscard]] std::filesystem::path namespaces() const { return memory() / "netns"; }
+  [[nodiscard]] std::filesystem::path endpoint_namespace(int backend, int endpoint) const {
+    return namespaces() / (std::to_string(backend) + "-" + std::to_string(endpoint));
   }
   // Copies from time 0.
   [[nodiscard]] std::filesystem::path old_disks() const { return root / "old-disks"; }

@@ -42,23 +42,6 @@ void prepare_for_gate(const NetNamespace& space) {
   run_tool({"ethtool", "-K", "eth0", "tx", "off"});
 }
 
-// The usual stateful rules. The world may open the service's port, and the fleet's own network any.
-void raise_firewall(const NetNamespace& space) {
-  const NetNamespace::Visit visit(space);
-  run_tool({"nft", "-f", "-"}, fmt::format(R"(table inet host {{
-  chain input {{
-    type filter hook input priority 0; policy drop;
-    ct state established,related accept
-    ct state invalid drop
-    iif lo accept
-    ip saddr 10.0.0.0/8 accept
-    tcp dport {} accept
-  }}
-}}
-)",
-                                           vip_port));
-}
-
 // One core serves a queue. With XDP that takes in all that follows: the way to a gate, the gate and the server's TCP.
 int queues_of(Node host, const Plan& plan) {
   return host.kind == NodeKind::balancer && plan.engine == "xdp" ? std::clamp<int>(usable_cores(), 2, 8) : 1;
@@ -104,6 +87,22 @@ std::string client_ipv6_text(std::uint32_t address) {
 }
 
 }  // namespace
+
+void raise_firewall(const NetNamespace& space) {
+  const NetNamespace::Visit visit(space);
+  run_tool({"nft", "-f", "-"}, fmt::format(R"(table inet host {{
+  chain input {{
+    type filter hook input priority 0; policy drop;
+    ct state established,related accept
+    ct state invalid drop
+    iif lo accept
+    ip saddr 10.0.0.0/8 accept
+    tcp dport {} accept
+  }}
+}}
+)",
+                                           vip_port));
+}
 
 Network::Network(Plan plan, bool firewalls) : plan_(std::move(plan)), firewalls_(firewalls) {
   accept_any_source(fabric_);

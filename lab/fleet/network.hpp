@@ -11,6 +11,9 @@
 
 namespace hover::lab {
 
+// The usual stateful rules. The world may open the service's port, and the fleet's own network any.
+void raise_firewall(const NetNamespace& space);
+
 // A host's place on the fabric.
 struct FabricHost {
   Node node;

@@ -15,7 +15,11 @@ namespace json = boost::json;
 
 constexpr std::size_t longest_filter = 100;  // Addresses in one URL.
 
-std::uint32_t address_in(const json::value& text) { return parse_ipv4(text.as_string()).value().value; }
+// An endpoint counts as its node.
+std::uint32_t address_in(const json::value& name) {
+  const std::string_view text = name.as_string();
+  return parse_ipv4(text.substr(0, text.find('/'))).value().value;
+}
 
 std::string new_request_id() {
   std::random_device random;
@@ -25,7 +29,7 @@ std::string new_request_id() {
 }  // namespace
 
 Operator::Operator(const Folder& folder, const NetNamespace& space, FactLog& facts, const FleetPlan& fleet)
-    : access_(find_api(folder.fleet_config())), space_(space), facts_(facts), fleet_(fleet) {}
+    : folder_(folder), access_(find_api(folder.fleet_config())), space_(space), facts_(facts), fleet_(fleet) {}
 
 std::shared_future<void> Operator::submit(ChangeKind change, std::vector<Subject> subjects, Manner manner) {
   const auto answer = std::make_shared<std::promise<void>>();
@@ -64,7 +68,17 @@ void Operator::send(ChangeKind change, const std::vector<Subject>& subjects, Man
     if (change == ChangeKind::add && fleet_.max_connections > 0) backend["max_connections"] = fleet_.max_connections;
     if (const int service = fleet_.services.of_backend(host.node.index); change == ChangeKind::add && service != 0)
       backend["pool"] = ServicePlan::name_of(service);
-    backends.push_back(std::move(backend));
+    if (fleet_.endpoints == 0) backends.push_back(backend);
+    for (int endpoint = 0; endpoint < fleet_.endpoints; ++endpoint) {
+      backend["address"] = fmt::format("{}/e{}", ipv4_text(host.address), endpoint);
+      if (change == ChangeKind::add) {
+        backend["netns"] = folder_.endpoint_namespace(host.node.index, endpoint).string();
+        backend["target_ports"] = json::object{{std::to_string(vip_port), endpoint_port}};
+        if (fleet_.max_connections > 0)
+          backend["max_connections"] = std::max<int64_t>(fleet_.max_connections / fleet_.endpoints, 1);
+      }
+      backends.push_back(backend);
+    }
   }
   json::object request{{"op", name_of(change)}, {"backends", std::move(backends)}};
   // A scenario may drain the last backend that serves, which the control plane would otherwise refuse.
@@ -110,7 +124,7 @@ bool Operator::is_idle() {
 
 std::optional<std::map<std::uint32_t, Listing>> Operator::list(const std::vector<FabricHost>& only) {
   std::map<std::string, std::string> query;
-  if (!only.empty() && only.size() <= longest_filter) {
+  if (!only.empty() && only.size() <= longest_filter && fleet_.endpoints == 0) {
     std::vector<std::string> addresses;
     addresses.reserve(only.size());
     for (const FabricHost& host : only) addresses.push_back(ipv4_text(host.address));
@@ -120,10 +134,13 @@ std::optional<std::map<std::uint32_t, Listing>> Operator::list(const std::vector
   if (!answer || answer->at("stale").as_bool()) return std::nullopt;
   std::map<std::uint32_t, Listing> listings;
   for (const json::value& backend : answer->at("backends").as_array()) {
-    listings[address_in(backend.at("address"))] = {.state = std::string(backend.at("state").as_string()),
-                                                   .weight = backend.at("weight").to_number<int>(),
-                                                   .healthy = backend.at("health") == "up",
-                                                   .drained = backend.at("drained").as_bool()};
+    const Listing one{.state = std::string(backend.at("state").as_string()),
+                      .weight = backend.at("weight").to_number<int>(),
+                      .healthy = backend.at("health") == "up",
+                      .drained = backend.at("drained").as_bool()};
+    Listing& all = listings.try_emplace(address_in(backend.at("address")), one).first->second;
+    all.healthy = all.healthy && one.healthy;
+    all.drained = all.drained && one.drained;
   }
   return listings;
 }

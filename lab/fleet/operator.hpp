@@ -64,6 +64,7 @@ class Operator {
   void send(ChangeKind change, const std::vector<Subject>& subjects, Manner manner);
   std::optional<boost::json::object> ask(const std::function<boost::json::object(ApiClient&)>& call);
 
+  Folder folder_;
   ApiAccess access_;
   const NetNamespace& space_;
   FactLog& facts_;

@@ -85,6 +85,10 @@ Command Programs::program_of(Node node, std::uint32_t address, bool first_start)
   if (control && first_start) words.emplace_back("--bootstrap");
   if (!control) words.insert(words.end(), {"--interface", gate || plan.engine == "xdp" ? "eth0" : "none"});
   if (!control && !gate) words.insert(words.end(), {"--threads", std::to_string(balancer_threads)});
+  if (gate && has_endpoints) {
+    words.insert(words.end(), {"--namespaces", folder.namespaces(), "--endpoint-connections",
+                               std::to_string(std::max(backend_connections, 4096))});
+  }
   // A gate keeps reading /proc/sys/net. In one /proc, each namespace's entries share a hash chain with all the others'.
   if (gate) words.insert(words.begin(), {"unshare", "--mount-proc"});
   // The gates of earlier releases would refuse the option.

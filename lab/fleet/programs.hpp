@@ -19,6 +19,7 @@ struct Programs {
   int backend_connections = 1000;                // It sizes a gate's maps.
   // The lab may need the whole machine, so it ranks its processes. A small one does not, or other work would starve it.
   bool crowded = false;
+  bool has_endpoints = false;
 
   // Makes the fleet's configuration and keys with `hover init`.
   void init(const FleetPlan& fleet) const;

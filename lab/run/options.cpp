@@ -116,7 +116,8 @@ Programs plan_lab(const LabOptions& options, const Scenario& scenario, bool chec
                                   : enough_for(threads / scenario.fleet.balancers, most_balancer_threads),
           .fleet_connections = std::max(Programs{}.fleet_connections, static_cast<std::uint64_t>(connections)),
           .backend_connections = gate_size_for(scenario, connections),
-          .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared > core_packets_per_s * usable_cores()};
+          .crowded = (traffic.packets_per_s + flood + polls_per_s) / shared > core_packets_per_s * usable_cores(),
+          .has_endpoints = scenario.fleet.endpoints != 0};
 }
 
 }  // namespace hover::lab

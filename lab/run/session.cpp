@@ -94,10 +94,11 @@ Environment Session::operator_environment() {
 std::string quiet_scenario(const FleetPlan& fleet, const TrafficPlan& path) {
   return fmt::format(
       "duration_s = 0\n[fleet]\nbalancers = {}\nbackends = {}\nspare_balancers = {}\nspare_backends = {}\n"
-      "weights = [{}]\ndrain_deadline_s = {}\nhello_ms = {}\n[traffic]\nconnections = 0\npackets_per_s = 0\nloss = {}\n"
+      "weights = [{}]\ndrain_deadline_s = {}\nhello_ms = {}\nendpoints = {}\n[traffic]\nconnections = 0\npackets_per_s "
+      "= 0\nloss = {}\n"
       "rtt_ms = [{}, {}]\n",
       fleet.balancers, fleet.backends, fleet.spare_balancers, fleet.spare_backends, fmt::join(fleet.weights, ", "),
-      fleet.drain_deadline_s, fleet.hello_ms, path.loss, path.rtt_ms.high, path.rtt_ms.high);
+      fleet.drain_deadline_s, fleet.hello_ms, fleet.endpoints, path.loss, path.rtt_ms.high, path.rtt_ms.high);
 }
 
 }  // namespace

@@ -44,7 +44,7 @@ std::vector<std::string> read_options(const TomlValue& value) {
 FleetPlan read_fleet(const TomlValue& value, double scale) {
   const TomlTable table =
       value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights", "drain_deadline_s", "ecmp",
-                   "hello_ms", "zones", "firewall", "max_connections", "settings", "services"});
+                   "hello_ms", "zones", "firewall", "max_connections", "settings", "services", "endpoints"});
   const auto spares = [&](std::string_view key, int most) {
     const auto count = table.find(key);
     return count ? static_cast<int>(count->integer(0, most)) : 0;
@@ -70,6 +70,9 @@ FleetPlan read_fleet(const TomlValue& value, double scale) {
     const int64_t count = services->integer(1, std::min(fleet.backends, ServicePlan::most));
     fleet.services = ServicePlan(static_cast<int>(count), fleet.backends);
   }
+  if (const auto endpoints = table.find("endpoints"))
+    fleet.endpoints =
+        static_cast<int>(endpoints->integer(0, std::min<int>(most_endpoints, max_backends / fleet.backends)));
   if (const auto firewall = table.find("firewall")) fleet.firewall = firewall->boolean();
   if (const auto cap = table.find("max_connections")) fleet.max_connections = scaled(cap->integer(0, max_count), scale);
   if (const auto settings = table.find("settings")) fleet.settings = read_options(*settings);

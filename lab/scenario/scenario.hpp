@@ -81,6 +81,8 @@ struct Event {
   uint32_t rate = 0;           // Connections a second.
 };
 
+inline constexpr int most_endpoints = 1000;
+
 // The `[fleet]` table.
 struct FleetPlan {
   int balancers = 0;
@@ -92,6 +94,7 @@ struct FleetPlan {
   Ecmp ecmp = Ecmp::modulo;
   int hello_ms = 100;  // The router drops a balancer that misses three.
   int zones = 0;       // Balancers, backends and controllers are dealt to them in turn.
+  int endpoints = 0;   // Each backend is a node with so many, and serves nobody itself.
   bool firewall = false;
   int64_t max_connections = 0;        // Of each backend. 0 is no cap.
   std::vector<std::string> settings;  // The arguments of `hover settings`.

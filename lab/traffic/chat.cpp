@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "lab/check/record_file.hpp"
+#include "lab/fleet/network.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/traffic/conversation.hpp"
 #include "lab/traffic/sockets.hpp"
@@ -41,14 +42,14 @@ uint32_t own_address() {
 }
 
 // Accepted sockets inherit the listener's options.
-Fd listen_on_both_families() {
+Fd listen_on_both_families(uint16_t port) {
   Fd listener(checked(socket(AF_INET6, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a socket"));
   set_option(listener.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(listener.get(), SOL_SOCKET, SO_REUSEADDR, 1);
   set_option(listener.get(), SOL_SOCKET, SO_REUSEPORT, 1);
   set_option(listener.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   set_abortive_close(listener, true);
-  const sockaddr_in6 any{.sin6_family = AF_INET6, .sin6_port = htons(vip_port)};
+  const sockaddr_in6 any{.sin6_family = AF_INET6, .sin6_port = htons(port)};
   checked(bind(listener.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any), "bind the service's port");
   checked(listen(listener.get(), std::numeric_limits<uint16_t>::max()), "listen");
   return listener;
@@ -56,10 +57,34 @@ Fd listen_on_both_families() {
 
 // The busiest clients dial first. If each process filled up before the next began, the first would have a third of a
 // dense backend's messages. So there are enough processes from the start, and the kernel deals the clients out to their
-// listeners. This returns once in each.
-Fd fork_listeners(const Scenario& scenario) {
+// listeners.
+std::vector<Fd> listen_on_host(const Scenario& scenario) {
   std::vector<Fd> listeners(1 + (scenario.traffic.connections / scenario.fleet.backends / connection_capacity()));
-  std::ranges::generate(listeners, listen_on_both_families);
+  std::ranges::generate(listeners, [] { return listen_on_both_families(vip_port); });
+  return listeners;
+}
+
+// Only the listeners are in the endpoints' namespaces. The processes stay on the host, so that its faults reach them.
+std::vector<Fd> listen_in_endpoints(const RoleSetup& role, const FleetPlan& fleet) {
+  static std::vector<NetNamespace> spaces;  // Each lasts as long as this process.
+  std::vector<Fd> listeners;
+  std::filesystem::create_directories(role.folder.namespaces());
+  for (int endpoint = 0; endpoint < fleet.endpoints; ++endpoint) {
+    const NetNamespace& space = spaces.emplace_back(NetNamespace::create());
+    space.set("core/somaxconn", "65535");
+    space.set("ipv4/tcp_reflect_tos", "1");  // See lab/check/marks.hpp.
+    if (fleet.firewall) raise_firewall(space);
+    const NetNamespace::Visit visit(space);
+    listeners.push_back(listen_on_both_families(endpoint_port));
+    const std::filesystem::path link = role.folder.endpoint_namespace(role.index, endpoint);
+    std::filesystem::remove(link);
+    std::filesystem::create_symlink(space.path(), link);
+  }
+  return listeners;
+}
+
+// Returns once in a process for each.
+Fd fork_for(std::vector<Fd> listeners) {
   for (; listeners.size() > 1; listeners.pop_back()) {
     if (is_new_process()) break;
   }
@@ -172,7 +197,8 @@ class ChatProcess {
 
 int run_chat(const RoleSetup& role) {
   const Scenario scenario = load_scenario(role.folder.scenario(), role.plan.scale);
-  const Fd listener = fork_listeners(scenario);
+  const Fd listener =
+      fork_for(scenario.fleet.endpoints != 0 ? listen_in_endpoints(role, scenario.fleet) : listen_on_host(scenario));
   for (;;) ChatProcess(role, listener, role.plan.ends_gathering(scenario.traffic)).serve();
 }
 

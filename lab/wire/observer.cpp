@@ -60,10 +60,11 @@ class Observer {
   static constexpr Micros fan_out = 10 * one_millisecond;
 
   void see_query(ByteView datagram, Micros at) {
-    const auto received = peek(datagram);
-    const auto* query = received ? std::get_if<Query>(&received->message) : nullptr;
-    if (query == nullptr) return;
-    for (const Lookup& lookup : query->lookups) see_lookup(lookup, at);
+    for (const Message& message : peek_all(datagram)) {
+      const auto* query = std::get_if<Query>(&message);
+      if (query == nullptr) continue;
+      for (const Lookup& lookup : query->lookups) see_lookup(lookup, at);
+    }
   }
 
   void see_lookup(const Lookup& lookup, Micros at) {

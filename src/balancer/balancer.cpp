@@ -6,6 +6,7 @@
 #include "balancer/withdrawal/reference_gates.hpp"
 #include "fleet/base/build_packet.hpp"
 #include "fleet/base/release.hpp"
+#include "fleet/set/endpoint_names.hpp"
 
 namespace hover {
 namespace {
@@ -103,35 +104,39 @@ Balancer::Balancer(const FleetConfig& config, const NodeKeys& keys, const Identi
 void Balancer::handle_message(Ipv4 source, ByteView datagram, Instant now, uint16_t port) {
   notice_pause(now);
   if (poller_.take_knock(source, datagram) || lookups_.take_knock(source, datagram, now)) return;
-  const auto received = channel_.receive(source, datagram, port == data_port ? Aim::data_path : Aim::control_path);
-  if (!received) return;
-  const Ipv4 from = received->from;
+  const Aim hello_aim = port == data_port ? Aim::data_path : Aim::control_path;
+  for (auto received = channel_.receive(source, datagram, hello_aim); received; received = channel_.receive_next())
+    handle(*received, now, port);
+}
+
+void Balancer::handle(const Received& message, Instant now, uint16_t port) {
+  const Ipv4 from = message.from;
   if (port == control_port && std::ranges::count(config_.routers, from) == 0) note_company(now);
   if (port == data_port) {
     self_check_.hear_at(data_port);
     heard_at_data_port_ = now;
   }
-  uplink_.handle(*received, now);
-  if (exchange_.handle(*received, now)) follow_set(now);
+  uplink_.handle(message, now);
+  if (exchange_.handle(message, now)) follow_set(now);
   std::visit(Match{
                  [&](const Hello&) {
-                   poller_.take_hello(*received, now);
+                   poller_.take_hello(message, now);
                    if (std::ranges::count(config_.controllers, from) != 0) report(now);
-                   if (!poller_.member_at(from)) channel_.reply(*received, Status{.greeting = stats().greeting});
+                   if (poller_.members_on(from).empty()) channel_.reply(message, Status{.greeting = stats().greeting});
                  },
-                 [&](const Status& status) { hear_status(*received, status, now); },
+                 [&](const Status& status) { hear_status(message, status, now); },
                  [&](const PollAnswer& answer) {
-                   if (!answer.is_early_page) hear_version(*received, answer.version, false, now);
-                   poller_.take(*received, answer, now);
+                   if (!answer.is_early_page) hear_version(message, answer.version, false, now);
+                   poller_.take(message, answer, now);
                  },
-                 [&](const Query& query) { answer_query(*received, query, now); },
+                 [&](const Query& query) { answer_query(message, query, now); },
                  [&](const Answers& answers) { take_answers(from, answers, now); },
                  [&](const ListUpdates& wills) {
                    if (wills.death_notice && poller_.member_at(from)) lookups_.take(from, *wills.death_notice, now);
                  },
                  [](const auto& /*other*/) {},
              },
-             received->message);
+             message.message);
 }
 
 // A poll pays for its answer's way back.
@@ -702,6 +707,7 @@ std::vector<std::string> Balancer::take_news() {
   std::vector<std::string> news = health_.take_news();
   std::ranges::move(paths_.take_news(), std::back_inserter(news));
   std::ranges::move(exchange_.take_news(), std::back_inserter(news));
+  for (std::string& line : news) line = name_endpoints(std::move(line), exchange_.set().get());
   return news;
 }
 

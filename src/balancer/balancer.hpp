@@ -113,6 +113,7 @@ class Balancer {
 
  private:
   [[nodiscard]] bool may_relay(const Envelope& envelope);
+  void handle(const Received& message, Instant now, uint16_t port);
   void hear_status(const Received& message, const Status& status, Instant now);
   void answer_query(const Received& message, const Query& query, Instant now);
   void take_answers(Ipv4 from, const Answers& answers, Instant now);

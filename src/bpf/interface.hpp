@@ -8,7 +8,7 @@
 
 // An array of one value that the loader sizes and maps. libbpf reads a map's definition from the sizes of the arrays
 // that its fields point to.
-struct MappedValue {
+struct PlainMappedValue {
   int (*type)[BPF_MAP_TYPE_ARRAY];
   int (*key_size)[sizeof(uint32_t)];
   int (*value_size)[1];
@@ -17,7 +17,7 @@ struct MappedValue {
 };
 
 // One value for each CPU, which the loader sizes.
-struct PerCpuValue {
+struct PlainPerCpuValue {
   int (*type)[BPF_MAP_TYPE_PERCPU_ARRAY];
   int (*key_size)[sizeof(uint32_t)];
   int (*value_size)[1];
@@ -25,7 +25,7 @@ struct PerCpuValue {
 };
 
 // Records for the process, in a ring that the loader sizes.
-struct RingBuffer {
+struct PlainRingBuffer {
   int (*type)[BPF_MAP_TYPE_RINGBUF];
   int (*max_entries)[4096];
 };
@@ -37,6 +37,21 @@ struct SocketWord {
   int* key;
   uint32_t* value;
 };
+
+// The gate's programs are compiled a second time, to serve all of a node's endpoints (bpf/slots.hpp).
+// There, a map that is a backend's own is an array of such maps, with one in each endpoint's slot. Reach it by own().
+#ifdef HOVER_ENDPOINTS
+struct SlotMaps;
+template <typename Map>
+using Own = SlotMaps;
+#else
+template <typename Map>
+using Own = Map;
+#endif
+
+using MappedValue = Own<PlainMappedValue>;
+using PerCpuValue = Own<PlainPerCpuValue>;
+using RingBuffer = Own<PlainRingBuffer>;
 
 namespace hover {
 
@@ -52,6 +67,9 @@ HOVER_INLINE Value* only_value(void* map) {
   return call<Value*>(BPF_FUNC_map_lookup_elem, map, &key);
 }
 
+// Null only if an endpoint has gone.
+HOVER_INLINE void* own(void* map) { return map; }
+
 // A frame's bounds. Moving its head voids them.
 struct Frame {
   template <typename Context>
@@ -64,3 +82,13 @@ struct Frame {
 };
 
 }  // namespace hover
+
+#ifdef HOVER_ENDPOINTS
+#include "bpf/slots.hpp"
+#else
+namespace hover {
+inline constexpr bool serves_endpoints = false;
+}
+// Defines one of the gate's filters.
+#define HOVER_PROGRAM(name) extern "C" [[gnu::section("tc")]] int name(__sk_buff* buffer)
+#endif

@@ -47,14 +47,15 @@ boost::json::object parse_service(const TomlTable& entry,
 
 boost::json::array parse_backend_list(const TomlValue& document) {
   const std::vector<std::string_view> states = {"active", "draining"};
-  absl::flat_hash_set<Ipv4> seen;
+  absl::flat_hash_set<std::string> seen;
   boost::json::array backends;
   for (const TomlValue& value : document.table({"backend", "service"}).at("backend").list()) {
-    const TomlTable entry = value.table({"address", "weight", "state", "zone", "max_connections", "pool"});
-    const Ipv4 address = entry.at("address").parse(node_address);
+    const TomlTable entry = value.table({"address", "weight", "state", "zone", "max_connections", "pool", "netns",
+                                         "target_ports", "ready_check", "on_drain"});
+    const std::string address = to_string(entry.at("address").parse(backend_name));
     if (!seen.insert(address).second) entry.at("address").refuse(fmt::format("{} is listed twice", address));
     if (seen.size() > max_backends) entry.refuse(fmt::format("a fleet has {} backends at most", max_backends));
-    boost::json::object backend = {{"address", to_string(address)}};
+    boost::json::object backend = {{"address", address}};
     if (const auto weight = entry.find("weight")) backend["weight"] = weight->integer(1, max_weight);
     if (const auto state = entry.find("state")) backend["state"] = states[state->choice(states)];
     if (const auto cap = entry.find("max_connections"))
@@ -64,6 +65,17 @@ boost::json::array parse_backend_list(const TomlValue& document) {
       backend["zone"] = zone->text();
     }
     if (const auto pool = entry.find("pool")) backend["pool"] = pool->parse(checked_name);
+    for (const std::string_view field : {"netns", "ready_check", "on_drain"}) {
+      if (const auto text = entry.find(field)) backend[field] = text->text();
+    }
+    if (const auto ports = entry.find("target_ports")) {
+      std::vector<std::string> texts;
+      for (const TomlValue& one : ports->list()) {
+        std::ignore = one.parse(parse_target_port);
+        texts.push_back(one.text());
+      }
+      backend["target_ports"] = target_ports_json(texts);
+    }
     backends.push_back(std::move(backend));
   }
   return backends;
@@ -83,6 +95,15 @@ std::optional<boost::json::array> parse_service_list(const TomlValue& document) 
     services.push_back(parse_service(entry, owners));
   }
   return services;
+}
+
+boost::json::object target_ports_json(const std::vector<std::string>& texts) {
+  boost::json::object ports;
+  for (const std::string& text : texts) {
+    const auto [port, target] = parse_target_port(text);
+    if (!ports.emplace(std::to_string(port), target).second) throw Error("port {} is given two targets", port);
+  }
+  return ports;
 }
 
 boost::json::object split_json(const std::string& text) {

@@ -15,4 +15,7 @@ namespace hover {
 // Reads one pool's name, or shares such as "stable=95 canary=5".
 [[nodiscard]] boost::json::object split_json(const std::string& text);
 
+// Reads such as "443=8443". Throws Error.
+[[nodiscard]] boost::json::object target_ports_json(const std::vector<std::string>& texts);
+
 }  // namespace hover

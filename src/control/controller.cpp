@@ -130,6 +130,7 @@ void Controller::pass_on(Arrival arrival, Instant now) {
   if (change.op == Op::add || change.op == Op::apply || change.op == Op::block || change.op == Op::settings ||
       change.op == Op::add_service) {
     change.resting_from = gates_.resting_from(arrival.at);
+    change.resting_on_node_from = gates_.resting_on_node_from(arrival.at);
     change.nodes = addresses_of(balancers_.up(arrival.at));
     for (const auto* listed : {&config_.controllers, &config_.balancers, &config_.routers}) {
       change.nodes.insert(change.nodes.end(), listed->begin(), listed->end());
@@ -184,18 +185,21 @@ void Controller::answer_inquiries(Instant now) {
 }
 
 void Controller::handle_message(Ipv4 source, ByteView datagram, Instant now) {
-  const std::optional<Received> received = channel_.receive(source, datagram);
-  if (!received) return;
-  const Ipv4 from = received->from;
-  if (exchange_.handle(*received, now)) publish(now);
-  const auto* polled = std::get_if<PollAnswer>(&received->message);
-  if (polled != nullptr && set()) exchange_.heard(*received, polled->version, now);
-  std::visit(Match{[&](const Hello&) { gates_.hurry(from); },
-                   [&](const Status& status) { handle_status(*received, status, now); },
+  for (auto received = channel_.receive(source, datagram); received; received = channel_.receive_next())
+    handle(*received, now);
+}
+
+void Controller::handle(const Received& message, Instant now) {
+  const Ipv4 from = message.from;
+  if (exchange_.handle(message, now)) publish(now);
+  const auto* polled = std::get_if<PollAnswer>(&message.message);
+  if (polled != nullptr && set()) exchange_.heard(message, polled->version, now);
+  std::visit(Match{[&](const Hello&) { gates_.hurry_node(from); },
+                   [&](const Status& status) { handle_status(message, status, now); },
                    [&](const PollAnswer& answer) { handle_answer(from, answer, now); },
-                   [&](const Quorum& quorum) { handle_quorum(*received, quorum, now); },
+                   [&](const Quorum& quorum) { handle_quorum(message, quorum, now); },
                    [&](const Answers& answers) { handle_answers(from, answers); }, [](const auto&) {}},
-             received->message);
+             message.message);
 }
 
 void Controller::handle_status(const Received& message, const Status& status, Instant now) {

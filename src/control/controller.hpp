@@ -107,6 +107,7 @@ class Controller {
   };
 
   void pass_on(Arrival arrival, Instant now);
+  void handle(const Received& message, Instant now);
   void handle_status(const Received& message, const Status& status, Instant now);
   void handle_quorum(const Received& message, const Quorum& quorum, Instant now);
   void handle_answers(Ipv4 from, const Answers& answers);

@@ -33,6 +33,7 @@ struct BackendView {
   bool is_heard_elsewhere = false;  // It has long been silent here, and yet balancers reach it.
   bool is_spare = false;            // No service names its pool, so it has nothing to listen for.
   SharedDoors tried;                // Of its pool's doors, those that its gate has reported on. May be null.
+  SharedEndpoint endpoint;          // Null for a host.
 
   [[nodiscard]] bool is_unhealthy() const { return health != GateHealth::up && health != GateHealth::unknown; }
 };

@@ -9,12 +9,14 @@ namespace hover {
 // Logs a fault when it begins or changes, and says when it has ended.
 class Alarm {
  public:
-  explicit Alarm(std::string_view all_clear) : all_clear_(all_clear) {}
+  // Each line begins with `subject`.
+  explicit Alarm(std::string_view all_clear, std::string subject = {})
+      : all_clear_(all_clear), subject_(std::move(subject)) {}
 
   void set(std::string_view fault) {
     if (fault == fault_) return;
     fault_ = fault;
-    fault.empty() ? spdlog::info("{}", all_clear_) : spdlog::error("{}", fault);
+    fault.empty() ? spdlog::info("{}{}", subject_, all_clear_) : spdlog::error("{}{}", subject_, fault);
   }
 
   // Returns whether `work` threw no Error.
@@ -30,6 +32,7 @@ class Alarm {
 
  private:
   std::string_view all_clear_;
+  std::string subject_;
   std::string fault_;
 };
 

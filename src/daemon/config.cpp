@@ -7,6 +7,7 @@
 
 #include "fleet/base/prefix.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/policy.hpp"
 #include "fleet/set/service_settings.hpp"
 #include "os/sockets/udp.hpp"
 #include "packet/gate/handshake/handshake.hpp"
@@ -73,6 +74,21 @@ Ipv4 node_address(const std::string& text) {
     throw Error("{} cannot be one host's address", text);
   }
   return *address;
+}
+
+Endpoint backend_name(const std::string& text) {
+  const size_t slash = text.find('/');
+  Endpoint named{node_address(text.substr(0, slash))};
+  if (slash == std::string::npos) return named;
+  named.name = text.substr(slash + 1);
+  // A name is also a folder's, and digits alone are more likely a prefix's length.
+  if (!is_zone_name(named.name) || named.name.find_first_not_of("0123456789.") == std::string::npos) {
+    throw Error(
+        "\"{:.80}\" is not an address such as 10.1.0.7, or an endpoint such as 10.1.0.7/mqtt. A name has up to {} "
+        "letters, digits, dots, hyphens and underscores, and is no number",
+        text, max_name);
+  }
+  return named;
 }
 
 Address service_address(const std::string& text, bool ipv4) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fleet/fleet_config.hpp"
+#include "fleet/set/endpoint.hpp"
 #include "os/toml.hpp"
 
 namespace hover {
@@ -16,6 +17,8 @@ namespace hover {
 
 // The address of one node. Throws if the text is anything else.
 [[nodiscard]] Ipv4 node_address(const std::string& text);
+// Reads "10.1.0.7" or "10.1.0.7/mqtt", into a node and a name.
+[[nodiscard]] Endpoint backend_name(const std::string& text);
 
 // The service's address of one family. Throws if the text is anything else.
 [[nodiscard]] Address service_address(const std::string& text, bool ipv4);

@@ -20,6 +20,9 @@ struct NodeOptions {
   std::string ready_check;        // For a gate: a URL, or nothing.
   std::string on_drain;           // Likewise.
   std::filesystem::path pin_dir;  // For a gate: a folder for a BPF file system, or nothing.
+  std::vector<std::filesystem::path> namespaces;  // For a gate: the folders in which its endpoints' may be.
+  uint32_t endpoint_connections = 4096;           // Sizes each endpoint's tables.
+  bool in_container = false;                      // These are an endpoint's, and `address` is its node's.
 
   // This gate's own part of that. A BPF file system allows no dot in a name.
   [[nodiscard]] std::filesystem::path pins() const {

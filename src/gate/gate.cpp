@@ -35,15 +35,32 @@ Duration rest_after_socket_dump(Duration took, bool urgent) {
   return urgent ? std::clamp<Duration>(10 * took, 200ms, 3s) : std::clamp<Duration>(200 * took, 20s, 5min);
 }
 
+// The node answers for its endpoints in what concerns the set or the balancers.
+bool is_for_an_endpoint(const Received& received) {
+  const auto is = [&]<typename... Bodies>() { return (std::holds_alternative<Bodies>(received.message) || ...); };
+  return received.to && !is.operator()<Status, CopyRequest, CopyPart, NewsRequest>();
+}
+
 }  // namespace
 
 Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const Stored& stored,
            const GateView& view, Host& host, Instant now)
+    : Gate(config, keys, nullptr, identity, stored, view, host, now) {}
+
+Gate::Gate(Gate& node, const Identity& identity, const Stored& stored, const GateView& view, Host& host, Instant now)
+    : Gate(node.member_.config(), {.flow = node.tables_.key}, &node, identity, stored, view, host, now) {}
+
+// The node has had its time to catch up, and no balancer sends clients to an endpoint that it has never heard.
+Gate::Gate(const FleetConfig& config, const NodeKeys& keys, Gate* node, const Identity& identity, const Stored& stored,
+           const GateView& view, Host& host, Instant now)
     : view_(view),
       tables_(*view.tables),
       host_(host),
-      channel_(identity.address, keys.control, identity.seed),
-      member_(identity.address, config, keys, channel_, stored.standing, identity.life, identity.secret_seed, now),
+      channel_(node != nullptr ? Channel(node->channel_, identity.address)
+                               : Channel(identity.address, keys.control, identity.seed)),
+      member_(node != nullptr ? Member(node->member_, channel_, identity.life, identity.secret_seed, now)
+                              : Member(identity.address, config, keys, channel_, stored.standing, identity.life,
+                                       identity.secret_seed, now)),
       seals_(view, identity.life, stored.seals, host.clock_ms()),
       claims_(tables_, remix(identity.seed + 2) | 1, stored.opened, now),
       reminders_(view, host),
@@ -55,7 +72,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
       heir_(config, view, host, channel_, remix(identity.secret_seed + 3)),
       reply_paths_{{{view, host, false, identity.seed + 4}, {view, host, true, identity.seed + 6}}},
       balancers_(config.balancers.begin(), config.balancers.end()),
-      caught_up_at_(now + catch_up_time),
+      caught_up_at_(node != nullptr && !tables_.has_id ? node->caught_up_at_ : now + catch_up_time),
       last_tick_(now),
       calls_(identity.seed) {
   static_assert(GateTables::max_routers >= FleetConfig::max_routers);
@@ -63,7 +80,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& iden
   if (tables_.key.first != keys.flow.first) tables_.epoch = tables_.counter = 0;  // They were another fleet's.
   tables_.key = keys.flow;
   if (seals_.lost_tables() && member_.is_active()) view.be_unsure_until(host.clock_ms() + cookie_lifetime_ms);
-  tables_.self = identity.address;
+  tables_.self = node != nullptr ? node->tables_.self : identity.address;
   std::ranges::copy(config.routers, tables_.routers);
   tables_.router_count = config.routers.size();
   for (const Ipv4 balancer : balancers_) tables_.balancers.add(balancer);
@@ -137,24 +154,43 @@ void Gate::keep_drain_age(Instant now) {
 }
 
 void Gate::handle_message(Ipv4 source, ByteView datagram, Instant now) {
-  const auto received = channel_.receive(source, datagram);
+  auto received = channel_.receive(source, datagram);
   if (!received) return heir_.overhear(source, datagram);
+  for (; received; received = channel_.receive_next())
+    is_for_an_endpoint(*received) ? pass_on(*received, now) : handle(*received, now);
+}
+
+// Balancers' packets pass the host's programs first, so it is those that must trust them.
+void Gate::pass_on(const Received& message, Instant now) {
+  const bool is_delivered = deliver_ && deliver_(message, now);
+  const auto* poll = std::get_if<Poll>(&message.message);
+  if (poll == nullptr) return;
+  if (!is_delivered) member_.fetch_for(message, *poll, now);
+  if (!poll->wants_claims) return;
+  trust(message.from, now);
+  lonely_at_ = now + lonely_after;
+}
+
+void Gate::handle(const Received& message, Instant now) {
   const bool was_active = member_.is_active();
-  if (member_.handle(*received, now)) follow_standing(now);
-  paced_.handle(*received, now);
-  heir_.handle(*received, member_.keys(), now);
+  if (member_.handle(message, now)) follow_standing(now);
+  paced_.handle(message, now);
+  heir_.handle(message, member_.keys(), now);
   if (member_.is_active() && !was_active) examine(now);  // Its last look may be from before a deploy.
   std::visit(Match{
-                 [&](const Hello&) { channel_.reply(*received, greeting()); },
-                 [&](const Status& status) { reference_gate_.hear(*received, status, now); },
-                 [&](const Poll& poll) { answer_poll(*received, poll, now); },
-                 [&](const Query& query) { answer_query(*received, query); },
+                 [&](const Hello&) {
+                   if (!is_alias(channel_.address())) channel_.reply(message, greeting());
+                   if (deliver_) deliver_(message, now);
+                 },
+                 [&](const Status& status) { reference_gate_.hear(message, status, now); },
+                 [&](const Poll& poll) { answer_poll(message, poll, now); },
+                 [&](const Query& query) { answer_query(message, query); },
                  [&](const ListUpdates& wills) {
-                   if (wills.receipt) list_sender_.take(received->from, *wills.receipt);
+                   if (wills.receipt) list_sender_.take(message.from, *wills.receipt);
                  },
                  [](const auto& /*other*/) {},
              },
-             received->message);
+             message.message);
 }
 
 void Gate::answer_query(const Received& message, const Query& query) {
@@ -383,6 +419,8 @@ GateStats Gate::stats(Instant now) const {
 
 bool Gate::is_abreast() const { return member_.standing().version >= Version{tables_.epoch, tables_.counter}; }
 
+bool Gate::is_finished() const { return is_abreast() && !is_member() && socket_dump_ended_ && !has_connections(); }
+
 bool Gate::takes_connections(Instant now) const {
   return wired_.any() && is_abreast() && member_.is_active() && !member_.must_close(now) && now >= caught_up_at_ &&
          now - last_tick_ <= longest_unnoticed_pause;
@@ -428,6 +466,7 @@ void Gate::examine(Instant now) {
   health_.examine(tenancy_.doors(), member_.is_active());
   const std::optional<Ill> unready = ready_ ? std::nullopt : std::optional(Ill::not_ready);
   health_.set_general(wired_.ipv4 ? unready : Ill::not_wired, wired_.ipv6 ? unready : Ill::not_wired);
+  if (!has_namespace_) health_.set_general(Ill::no_namespace, Ill::no_namespace);
   const bool starts_slowly = member_.set() && member_.set()->policy.slow_start_s != 0;
   if (!tenancy_.doors().empty() && !health_.listens()) warming_.note_no_server();
   warming_.follow(member_.is_active() && health_.serves_any(), starts_slowly, host_.clock_ms());

@@ -73,7 +73,16 @@ class Gate {
   Gate(const FleetConfig& config, const NodeKeys& keys, const Identity& identity, const Stored& stored,
        const GateView& view, Host& host, Instant now);
 
+  // An endpoint's, whose `identity` has its alias. It shares the channel and the set of its `node`, which is the gate
+  // of the host and must outlive it. It has no `standing`, datagrams or news of its own.
+  Gate(Gate& node, const Identity& identity, const Stored& stored, const GateView& view, Host& host, Instant now);
+
+  // Gets the messages for this node's endpoints, and each Hello. Returns whether the endpoint has a gate.
+  using Deliver = std::function<bool(const Received&, Instant)>;
+  void serve_endpoints(Deliver deliver) { deliver_ = std::move(deliver); }
+
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
+  void handle(const Received& message, Instant now);
 
   // Returns when to call it next.
   Instant tick(Instant now);
@@ -101,6 +110,9 @@ class Gate {
   // Whether what take_standing() last gave has yet to reach the disk. A drain is confirmed only once it has.
   void set_storing(bool storing) { member_.set_storing(storing); }
 
+  // For an endpoint that has an empty namespace in place of its own.
+  void note_no_namespace() { has_namespace_ = false; }
+
   // What the server says of itself. It steers balancers, and refuses nobody.
   void set_ready(bool ready) { ready_ = ready; }
   void set_load(double load) { stats_.status.set_load(load); }
@@ -114,8 +126,20 @@ class Gate {
   [[nodiscard]] uint64_t told_as_heir() const { return heir_.told(); }
   [[nodiscard]] std::vector<Ailment> ailments() const { return health_.ailments(); }
   [[nodiscard]] const Services& services() const { return *member_.services(); }
+  [[nodiscard]] SharedSet set() const { return member_.set(); }  // May be null.
+  [[nodiscard]] const FlowKey& flow_key() const { return tables_.key; }
+  [[nodiscard]] bool is_member() const { return member_.standing().entry.is_member(); }
+  // Whether it knows all that its tables have been told, which a process with an old or empty disk does not.
+  [[nodiscard]] bool is_abreast() const;
+  // Whether it has left the set, and has no connection left to look after.
+  [[nodiscard]] bool is_finished() const;
+  [[nodiscard]] bool has_connections() const;
 
  private:
+  Gate(const FleetConfig& config, const NodeKeys& keys, Gate* node, const Identity& identity, const Stored& stored,
+       const GateView& view, Host& host, Instant now);
+
+  void pass_on(const Received& message, Instant now);
   void follow_standing(Instant now);
   void keep_drain_age(Instant now);
   void end_socket_dump(Instant now);
@@ -131,9 +155,7 @@ class Gate {
   void trust(Ipv4 balancer, Instant now);
   void note_knockers(Instant now);
   void forget_retired(Instant now);
-  [[nodiscard]] bool is_abreast() const;
   [[nodiscard]] bool must_keep_id() const;
-  [[nodiscard]] bool has_connections() const;
   [[nodiscard]] bool takes_connections(Instant now) const;
   [[nodiscard]] GateStatus status(Instant now) const;
   [[nodiscard]] Status greeting() const {
@@ -144,6 +166,7 @@ class Gate {
   GateTables& tables_;
   Host& host_;
   Channel channel_;
+  Deliver deliver_;
   TapServer taps_{channel_};
   ReferenceGate reference_gate_{channel_};
   Member member_;
@@ -179,6 +202,7 @@ class Gate {
   bool has_sockets_ =
       false;  // At the last socket dump, or since. Unlike the count of connections, half-closed ones too.
   Families wired_{true, true};
+  bool has_namespace_ = true;
   bool ready_ = true;
   Instant next_call_;
   Instant lonely_at_;

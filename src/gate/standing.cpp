@@ -67,7 +67,8 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
       controllers_(config.controllers),
       life_(life),
       channel_(channel),
-      exchange_(channel, keys.set, self),
+      own_exchange_(std::make_unique<SetExchange>(channel, keys.set, self)),
+      exchange_(*own_exchange_),
       in_force_(in_force(nullptr, config)),
       started_at_(now),
       polled_at_(now),
@@ -86,7 +87,25 @@ Member::Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Chann
   unstored_ = false;
 }
 
+Member::Member(const Member& host, Channel& channel, uint64_t life, uint64_t seed, Instant now)
+    : self_(channel.address()),
+      config_(host.config_),
+      controllers_(config_.controllers),
+      life_(life),
+      channel_(channel),
+      exchange_(host.exchange_),
+      in_force_(in_force(nullptr, config_)),
+      started_at_(now),
+      polled_at_(now),
+      watched_at_(now),
+      seeker_(self_, config_, channel, seed),
+      services_seeker_(self_, config_, channel, remix(seed + 4)) {
+  follow_set(now);
+}
+
 bool Member::handle(const Received& message, Instant now) {
+  const Version followed = standing_.version;
+  if (!own_exchange_) follow_set(now);
   if (const auto* poll = std::get_if<Poll>(&message.message)) hear(message, *poll, now);
   if (const auto* word = part_of(message.message, &Quorum::drain_stands)) {
     seeker_.take(*word, exchange_.keys(), now);
@@ -95,6 +114,7 @@ bool Member::handle(const Received& message, Instant now) {
   if (std::holds_alternative<Hello>(message.message) && has_cause(now)) seeker_.repeat(message.from);
   if (std::holds_alternative<Hello>(message.message) && message.from == asked_for_news_)
     channel_.send(std::exchange(asked_for_news_, {}), NewsRequest{.since = version()});  // The first was not let in.
+  if (!own_exchange_) return standing_.version != followed;
   const bool is_newer = exchange_.handle(message, now);
   if (is_newer && !last_balancer_) last_balancer_ = message.from;
   if (is_newer) follow_set(now);
@@ -102,10 +122,10 @@ bool Member::handle(const Received& message, Instant now) {
 }
 
 void Member::tick(Instant now, bool has_connections) {
-  exchange_.tick(now);
+  if (own_exchange_) exchange_.tick(now);
   follow_set(now);
-  exchange_.offer(controllers_, last_balancer_, now);
-  if (is_forsaken(now)) ask_for_news(now);
+  if (own_exchange_) exchange_.offer(controllers_, last_balancer_, now);
+  if (own_exchange_ && is_forsaken(now)) ask_for_news(now);
   if (wants_early_word(now, has_connections)) return seeker_.seek(standing_.entry.drain, grace(), now);
   if (!has_connections || due_drain(now) == 0) return;
   if (has_cause(now) || must_close(now)) return seeker_.seek(due_drain(now), drain_deadline(), now);
@@ -132,6 +152,7 @@ std::optional<Bytes> Member::take_to_store() {
   stored_began_ = drain_began_;
   earlier_drain_ = stored_drain();
   taken_drain_ = standing_.entry.drain;
+  if (!own_exchange_) return std::nullopt;
   const auto began = std::chrono::ceil<std::chrono::milliseconds>(drain_began_.time_since_epoch());
   Bytes bytes = encode(checked({.life = life_, .drain_began_ms = static_cast<uint64_t>(began.count())}));
   std::ranges::copy(store_saved_state(exchange_.saved_state()), std::back_inserter(bytes));
@@ -141,7 +162,7 @@ std::optional<Bytes> Member::take_to_store() {
 // A copy that the store has yet to take back may drain this backend, or call its drain off. Meanwhile the gate does
 // what is safe either way: it takes no new connections, and ends none.
 void Member::follow_set(Instant now) {
-  if (!exchange_.take_to_store() || !exchange_.set()) return;
+  if (SavedState held = exchange_.saved_state(); std::exchange(followed_, held) == held || !exchange_.set()) return;
   const SignedSet& set = *exchange_.set();
   const Backend* found = set.set.find(self_);
   Backend entry = found != nullptr ? *found : Enrolment{}.entry;

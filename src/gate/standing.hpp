@@ -34,6 +34,13 @@ class Member {
   Member(Ipv4 self, const FleetConfig& config, const NodeKeys& keys, Channel& channel, ByteView stored, uint64_t life,
          uint64_t seed, Instant now);
 
+  // For an endpoint, which has the set of its node's `host`, and stores nothing. Its drain's age is in its tables.
+  Member(const Member& host, Channel& channel, uint64_t life, uint64_t seed, Instant now);
+
+  // For a poll of an endpoint that this node does not know. A newer set will tell of it.
+  void fetch_for(const Received& message, const Poll& poll, Instant now) {
+    exchange_.heard(message, poll.version, now);
+  }
   // Returns whether the standing or the settings may have changed. A poll is heard here, but not answered.
   bool handle(const Received& message, Instant now);
   // A gate that has nothing to close needs no word, and does not ask for one.
@@ -42,6 +49,7 @@ class Member {
   void hear_of(const DrainAge& age, Instant now);
   void set_keys(const NodeKeys& keys) { exchange_.set_keys(keys.set); }
 
+  [[nodiscard]] const FleetConfig& config() const { return config_; }
   [[nodiscard]] std::span<const VerifyingKey> keys() const { return exchange_.keys(); }
   [[nodiscard]] std::optional<Bytes> take_to_store();
   [[nodiscard]] std::vector<std::string> take_news() { return exchange_.take_news(); }
@@ -131,7 +139,9 @@ class Member {
   std::vector<Ipv4> controllers_;  // Those of `config_`, and then the last few others to have polled it.
   uint64_t life_;
   Channel& channel_;
-  SetExchange exchange_;
+  std::unique_ptr<SetExchange> own_exchange_;  // An endpoint has none.
+  SetExchange& exchange_;
+  SavedState followed_;
   InForce in_force_;
   std::string pool_{default_name};
   Enrolment standing_;

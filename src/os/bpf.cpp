@@ -9,6 +9,7 @@
 
 #include <cstdio>
 
+#include "os/bpf_slots.hpp"
 #include "os/capabilities.hpp"
 #include "os/fd.hpp"
 
@@ -86,8 +87,8 @@ std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view na
   return std::nullopt;
 }
 
-void leave_with_program(int program_fd, const Fd& map) {
-  checked(bpf_prog_bind_map(program_fd, map.get(), nullptr), "leave a map with a BPF program");
+void leave_with_program(int program_fd, int map_fd) {
+  checked(bpf_prog_bind_map(program_fd, map_fd, nullptr), "leave a map with a BPF program");
 }
 
 void leave_with_program(int program_fd, const char* name, ByteView bytes) {
@@ -95,7 +96,7 @@ void leave_with_program(int program_fd, const char* name, ByteView bytes) {
   const uint32_t key = 0;
   const Fd map(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof key, bytes.size(), 1, nullptr), what));
   checked(bpf_map_update_elem(map.get(), &key, bytes.data(), BPF_ANY), what);
-  leave_with_program(program_fd, map);
+  leave_with_program(program_fd, map.get());
 }
 
 Bytes bytes_left_in(const LoadedMap& map) {
@@ -110,15 +111,7 @@ Fd make_mapped_value(size_t size, const char* name) {
   return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof(uint32_t), size, 1, &options), "make a BPF map"));
 }
 
-void fill_slot(int slot_fd, const Fd& map) {
-  const uint32_t key = 0;
-  const int fd = map.get();
-  if (map) {
-    checked(bpf_map_update_elem(slot_fd, &key, &fd, BPF_ANY), "replace a BPF map");
-  } else if (bpf_map_delete_elem(slot_fd, &key) != 0 && errno != ENOENT) {
-    fail("remove a BPF map");
-  }
-}
+void fill_slot(int slot_fd, const Fd& map) { map ? put_in_slot(slot_fd, 0, map) : clear_slot(slot_fd, 0); }
 
 BpfObject::BpfObject(std::string_view elf) : object_(open_quietly(elf), bpf_object__close) {
   if (!object_) fail("open a BPF program");
@@ -212,6 +205,16 @@ void pin_only(const std::map<unsigned, Fd>& links, const std::filesystem::path& 
   std::error_code ignored;
   std::filesystem::remove_all(folder, ignored);
   for (const auto& [number, link] : links) pin_link(link, folder / std::to_string(number));
+}
+
+std::map<std::string, MapShape> BpfObject::shapes() const {
+  std::map<std::string, MapShape> shapes;
+  for (bpf_map* map = nullptr; (map = bpf_object__next_map(object_.get(), map)) != nullptr;) {
+    if (bpf_map__is_internal(map)) continue;
+    shapes[bpf_map__name(map)] = {bpf_map__type(map), bpf_map__key_size(map), bpf_map__value_size(map),
+                                  bpf_map__max_entries(map), bpf_map__map_flags(map)};
+  }
+  return shapes;
 }
 
 int BpfObject::map_fd(const char* map) const {

@@ -36,7 +36,7 @@ struct LoadedMap {
 [[nodiscard]] std::optional<LoadedMap> map_of_program(uint32_t program_id, std::string_view name);
 
 // Makes a map last for as long as a loaded program does, which need not use it.
-void leave_with_program(int program_fd, const Fd& map);
+void leave_with_program(int program_fd, int map_fd);
 // The same for a new map that holds only these bytes.
 void leave_with_program(int program_fd, const char* name, ByteView bytes);
 // Empty if the kernel has no memory to copy them.
@@ -46,6 +46,8 @@ void leave_with_program(int program_fd, const char* name, ByteView bytes);
 [[nodiscard]] Fd make_mapped_value(size_t size, const char* name = "hover_value");
 // Puts a map into the only slot of an array of maps, or empties that. It waits until no program uses the old one.
 void fill_slot(int slot_fd, const Fd& map);
+
+struct MapShape;
 
 // One BPF ELF object: open it, size its maps, load it, and use its descriptors. Failures throw Error.
 class BpfObject {
@@ -70,6 +72,8 @@ class BpfObject {
   // Runs a program at the tracepoint that its section names, for as long as the descriptor is open.
   [[nodiscard]] Fd trace_with(const char* program) const;
 
+  // By name, as they are or will be made. Constants are left out.
+  [[nodiscard]] std::map<std::string, MapShape> shapes() const;
   [[nodiscard]] int map_fd(const char* map) const;
   [[nodiscard]] int program_fd(const char* program) const;
   [[nodiscard]] uint32_t program_id(const char* program) const;

@@ -19,7 +19,7 @@ def functions_of(path):
         yield name, (-(-depth // 16) * 16, set(re.findall(r"R_BPF_64_32\s+(\w+)", code)))
 
 
-@pytest.mark.parametrize("program", ["balancer", "gate"])
+@pytest.mark.parametrize("program", ["balancer", "gate", "endpoints"])
 def test_no_chain_of_calls_takes_more_stack_than_debians_kernel_allows(program):
     functions = dict(functions_of(BIN.parent / f"{program}.bpf.o"))
 

@@ -1,6 +1,8 @@
 """Upgrades a live fleet from the last release's package to this build's, node by node, and takes it back."""
 
 import contextlib
+import re
+import textwrap
 import time
 
 import pytest
@@ -199,3 +201,28 @@ def test_a_new_gate_that_cannot_start_leaves_the_old_ones_filters_serving(site, 
         site.sh(host, "sysctl net.ipv4.tcp_syncookies=1; systemctl restart windhover-gate")
     phones.ask("talk 10")
     phones.ask("check")
+
+
+@pytest.mark.slow
+def test_endpoints_wait_for_the_finish_and_then_work_by_the_manual(site, fleet):
+    node, others = BACKENDS[0], " ".join(BACKENDS[1:])
+    page = (hosts.ROOT / "docs/endpoints.md").read_text().replace("10.1.0.7", node).replace("443=", "1883=")
+    options, start, add, remove = map(textwrap.dedent, re.findall(r"```sh\n(.*?) *```", page, flags=re.S))
+    site.sh(node, f"""echo '{options}' >> /etc/windhover/node.env
+        printf 'listener 8443\\nallow_anonymous true\\n' > /etc/mosquitto/8443.conf""")
+    site.sh(node, f"exec > /dev/null 2>&1\n{start}")
+    held = Phones(site)
+    add_phones(site, held, 5)
+    for host, role in steps(GATES_LAST):
+        fleet.roll(host, role, fleet.new)
+    site.sh(OPERATOR, f"dpkg --install {fleet.new}/windhover_*.deb")
+    assert "hover upgrade finish" in site.sh(OPERATOR, add, check=False)
+    site.type(f"cd {site.folder}\n" + hosts.manual()[f"Upgrade from {LAST}"][2])
+    site.type(f"{add.strip()} --wait; hover backend drain --force {node} {others}")
+
+    add_phones(site, held, 5)
+    assert len(site.sh(node, "ip netns exec mqtt ss -Htn state established '( sport = 1883 )'").splitlines()) >= 20
+    with handshakes_in_flight(site):
+        fleet.roll(node, "gate", fleet.new)
+    held.ask("check")
+    site.type(f"hover backend undrain {others}; {remove.strip()} --deadline-s 1")

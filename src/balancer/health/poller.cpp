@@ -96,16 +96,19 @@ void Poller::reassign(BackendId id, Ipv4 address, Instant now) {
   Watched& gate = gates_[index_of(id)];
   if (member_at(gate.address) == id) members_.erase(gate.address);
   if (address) members_[address] = id;
+  const Ipv4 node = set_->node_of(address);
+  nodes_.remove(gate.node, id);
+  if (node) nodes_.add(node, id);
   const bool departs = !address;
   claims_.reset(id, bool{address}, departs);
   departed_.erase(id);
   if (departs) departed_[id] = {gate.address, now + time_to_tell_departed};
   health_.forget(id);
   gossip_.forget(id);
-  paths_.reassign(id, address);
+  paths_.reassign(id, address, node);
   cuts_.drop(id);
   tables_.is_overdue[index_of(id)].set(false);
-  gate = {.address = address, .serial = gate.serial, .answered = gate.serial, .reached = gate.serial};
+  gate = {.address = address, .node = node, .serial = gate.serial, .answered = gate.serial, .reached = gate.serial};
   if (!address) return;
   gate.joined_at = now;
   members_since_ = set_->version;
@@ -121,8 +124,13 @@ void Poller::tick(Duration elapsed, Instant now) {
   relayed_.earn(elapsed);
   laggards_.tick(interval(), now, health_.directory().entrances());
   poll_schedule_.advance(elapsed, gates_.size(), [&](BackendId id) {
-    gates_[index_of(id)].has_turn = true;
-    pending_[index_of(id)] = 1;
+    // A node's members share the turn of its first, so that their polls share datagrams.
+    const std::span<const BackendId> together = nodes_.on(gates_[index_of(id)].node);
+    if (together.empty() || together.front() != id) return;
+    for (const BackendId member : together) {
+      gates_[index_of(member)].has_turn = true;
+      pending_[index_of(member)] = 1;
+    }
   });
   auto turns =
       std::max(least_turns_per_tick, static_cast<uint32_t>(catch_up_pace * turns_per_second * (elapsed / 1.0s)));
@@ -137,9 +145,12 @@ void Poller::tick(Duration elapsed, Instant now) {
     if (!gate.address || (!gate.has_turn && gate.retry_at == Instant::max())) {
       pending_[index] = 0;
     } else if (gate.has_turn && now >= gate.rests_until && turns > 0) {
-      --turns;
       last_turn_ = index;
-      take_turn(backend_id(index), now);
+      for (const BackendId member : nodes_.on(gate.node)) {
+        if (!gates_[index_of(member)].has_turn || now < gates_[index_of(member)].rests_until) continue;
+        turns -= std::min(turns, 1U);
+        take_turn(member, now);
+      }
     } else if (now >= gate.retry_at) {
       retry(backend_id(index), now);
     }
@@ -157,7 +168,7 @@ void Poller::tick(Duration elapsed, Instant now) {
 // A lost knock counts as a missed poll, so the poll that follows it goes by a peer too.
 void Poller::watch_for_cuts(Duration elapsed, Instant now) {
   const CutWatch::Findings findings = cuts_.tick(elapsed, now);
-  for (const BackendId id : findings.to_knock) send_knock(gates_[index_of(id)].address);
+  for (const BackendId id : findings.to_knock) send_knock(gates_[index_of(id)].node);
   for (const BackendId id : findings.overdue) {
     ++gates_[index_of(id)].direct_misses;
     paths_.suspect(id);
@@ -210,10 +221,10 @@ void Poller::retry(BackendId id, Instant now) {
 }
 
 void Poller::prompt(Ipv4 address) {
-  const auto id = member_at(address);
-  if (!id) return;
-  const Watched& gate = gates_[index_of(*id)];
-  plan_retry(*id, std::min(gate.retry_at, gate.polled_at() + (gate.unreached ? 0s : poll_schedule_.step())));
+  for (const BackendId id : members_at(address)) {
+    const Watched& gate = gates_[index_of(id)];
+    plan_retry(id, std::min(gate.retry_at, gate.polled_at() + (gate.unreached ? 0s : poll_schedule_.step())));
+  }
 }
 
 // A gate that peers have given up gets no SYNs until it answers here. When thousands are lost at once, one balancer's
@@ -233,15 +244,15 @@ bool Poller::may_relay_poll(Ipv4 peer) {
 }
 
 KnownPath Poller::path_to(Ipv4 address) const {
-  const auto id = member_at(address);
-  if (!id) return {};
-  const Watched& gate = gates_[index_of(*id)];
+  const std::span<const BackendId> members = members_at(address);
+  if (members.empty()) return {};
+  const Watched& gate = gates_[index_of(members.front())];
   return {gate.detour(), gate.was_reached && !gate.unreached};
 }
 
 uint8_t Poller::message_path_to(Ipv4 address) const {
-  const auto id = member_at(address);
-  return id ? gates_[index_of(*id)].message_path : 0;
+  const std::span<const BackendId> members = members_at(address);
+  return members.empty() ? 0 : gates_[index_of(members.front())].message_path;
 }
 
 void Poller::poll(BackendId id, Ways ways, Instant now) {
@@ -260,7 +271,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   cuts_.drop(id);
   // What looks like a cut may be one dead link, which the polls' ports happen to choose.
   if (gate.via && ways.direct) gate.message_path = gate.message_path % (path_count - 1) + 1;
-  if (!gate.via && gate.message_path != 0 && gate.serial % polls_per_knock == 0) send_knock(gate.address);
+  if (!gate.via && gate.message_path != 0 && gate.serial % polls_per_knock == 0) send_knock(gate.node);
   if (ways.direct) channel_.send(gate.address, request, {}, ways.is_probe ? Aim::control_path : Aim::data_path);
   if (ways.relay) channel_.send(gate.address, request, ways.relay, Aim::data_path);
   if (gate.misses != 0 && gate.misses % ways_in_a_round == 0) knock(gate);
@@ -295,7 +306,7 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
 void Poller::knock(Watched& gate) {
   if (gate.knocks_in_hand == 1) routes_stale_ = true;
   if (gate.knocks_in_hand != 0) --gate.knocks_in_hand;
-  send_knock(gate.address);
+  send_knock(gate.node);
 }
 
 void Poller::send_knock(Ipv4 gate) {
@@ -305,12 +316,13 @@ void Poller::send_knock(Ipv4 gate) {
 bool Poller::take_knock(Ipv4 source, ByteView datagram) {
   if (datagram.size() < Knock::read_size || !Knock::is_in(datagram.data(), tables_.key, tables_.self, source))
     return false;
-  const auto id = member_at(source);
-  if (!id) return true;
-  cuts_.note_returned(*id);
-  gates_[index_of(*id)].message_path = 0;
-  if (gates_[index_of(*id)].misses < ways_in_a_round) return true;
-  if (std::exchange(gates_[index_of(*id)].knocks_in_hand, knocks_until_programs_lapse) == 0) routes_stale_ = true;
+  for (const BackendId id : nodes_.on(source)) {
+    Watched& gate = gates_[index_of(id)];
+    cuts_.note_returned(id);
+    gate.message_path = 0;
+    if (gate.misses < ways_in_a_round) continue;
+    if (std::exchange(gate.knocks_in_hand, knocks_until_programs_lapse) == 0) routes_stale_ = true;
+  }
   return true;
 }
 
@@ -425,13 +437,14 @@ void Poller::note_way(Watched& gate, Ipv4 via) {
 
 // A gate that wakes says hello to each poll of its backlog, and one more poll answers them all.
 void Poller::take_hello(const Received& message, Instant now) {
-  const auto id = member_at(message.from);
-  if (!id || gates_[index_of(*id)].said_hello) return;
-  Watched& gate = gates_[index_of(*id)];
-  if (!message.via) note_way(gate, {});
-  poll_by_any_way(*id, now);
-  gate.said_hello = true;
-  poll_queued(now);
+  for (const BackendId id : nodes_.on(message.from)) {
+    Watched& gate = gates_[index_of(id)];
+    if (gate.said_hello) continue;
+    if (!message.via) note_way(gate, {});
+    poll_by_any_way(id, now);
+    gate.said_hello = true;
+    poll_queued(now);
+  }
 }
 
 void Poller::poll_by_any_way(BackendId id, Instant now) {
@@ -495,6 +508,12 @@ std::optional<BackendId> Poller::member_at(Ipv4 address) const {
   return found == members_.end() ? std::nullopt : std::optional(found->second);
 }
 
+std::span<const BackendId> Poller::members_at(Ipv4 address) const {
+  if (!is_alias(address)) return nodes_.on(address);
+  const auto found = members_.find(address);
+  return found != members_.end() ? std::span(&found->second, 1) : std::span<const BackendId>();
+}
+
 std::vector<Reach> Poller::reach() const {
   std::vector<Reach> pages;
   for (uint32_t index = 0; index < gates_.size(); ++index) {
@@ -549,7 +568,7 @@ void Poller::publish_routes() {
   const Watched nobody;
   for (size_t index = 0; index < std::max(gates_.size(), routes_published_); ++index) {
     const Watched& gate = index < gates_.size() ? gates_[index] : nobody;
-    const Route route{gate.detour() ? gate.detour() : gate.address, gate.unreached, bool{gate.detour()},
+    const Route route{gate.detour() ? gate.detour() : gate.node, gate.unreached, bool{gate.detour()},
                       gate.unreached && gate.knocks_in_hand != 0, contested[index]};
     if (tables_.routes[index].get() != route.pack()) tables_.routes[index].set(route.pack());
   }

@@ -13,6 +13,7 @@
 #include "balancer/peers.hpp"
 #include "balancer/placement/shares.hpp"
 #include "fleet/channel/channel.hpp"
+#include "fleet/set/node_members.hpp"
 
 namespace hover {
 
@@ -135,6 +136,10 @@ class Poller {
   }
 
   [[nodiscard]] std::optional<BackendId> member_at(Ipv4 address) const;
+  [[nodiscard]] bool is_endpoint(BackendId id) const {
+    return index_of(id) < gates_.size() && is_alias(gates_[index_of(id)].address);
+  }
+  [[nodiscard]] std::span<const BackendId> members_on(Ipv4 node) const { return nodes_.on(node); }
   [[nodiscard]] std::vector<Reach> reach() const;
   void describe(BalancerLoad& load) const;
 
@@ -146,6 +151,7 @@ class Poller {
 
   struct Watched {
     Ipv4 address;            // None unless the id is a member's.
+    Ipv4 node;               // Where its packets go.
     bool unreached = false;  // It has missed too many polls.
     bool has_turn = false;   // The poll schedule has passed it since its last poll.
     Instant joined_at = Instant::min();
@@ -200,6 +206,8 @@ class Poller {
   static constexpr Ways probe{true, {}, true};
 
   [[nodiscard]] Ipv4 relay_for(BackendId id, Instant now) const;
+  // The member that has the address, or else all that are on the node that has it.
+  [[nodiscard]] std::span<const BackendId> members_at(Ipv4 address) const;
   void reassign(BackendId id, Ipv4 address, Instant now);
   void plan_retry(BackendId id, Instant at);
   void poll_by(BackendId id, Instant at);
@@ -237,6 +245,7 @@ class Poller {
   // polling them.
   std::vector<uint8_t> pending_;
   absl::flat_hash_map<Ipv4, BackendId> members_;
+  NodeMembers nodes_;
   absl::flat_hash_map<BackendId, Departed> departed_;
   std::map<BackendId, BackendId> kept_ids_;  // By member: the id that its gate stamps with, if that is not its own.
   SharedBudget spare_;

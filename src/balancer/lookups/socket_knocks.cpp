@@ -27,6 +27,7 @@ void SocketKnocks::ask(const Inquiry& inquiry, const Address& service, bool is_r
     if (!has_only_programs(gate)) return false;
     if (!budget.spend()) return true;
     const Ipv4 address = tables_.route(gate).next_hop;
+    knock.addressee = poller_.is_endpoint(gate) ? SocketKnock::of_endpoint | index_of(gate) : SocketKnock::of_host;
     knock.pass = knock.passes(tables_.key, tables_.self, address).question;
     const auto* bytes = reinterpret_cast<const uint8_t*>(&knock);
     outgoing_.push_back({address, {bytes, bytes + sizeof knock}, data_port});
@@ -61,6 +62,7 @@ std::optional<SocketKnocks::Answer> SocketKnocks::read(Ipv4 source, ByteView dat
   if (datagram.size() != sizeof knock) return std::nullopt;
   std::memcpy(&knock, datagram.data(), sizeof knock);
   if (!knock.is_one() || knock.pass != knock.passes(tables_.key, tables_.self, source).answer) return std::nullopt;
+  if (knock.is_for_endpoint()) return Answer{backend_id(knock.addressee), knock.serial};
   const auto gate = poller_.member_at(source);
   return gate ? std::optional(Answer{*gate, knock.serial}) : std::nullopt;
 }

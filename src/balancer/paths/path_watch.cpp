@@ -35,9 +35,9 @@ bool may_be_a_queue(const PathFaults& faults) { return !faults.loses_large || fa
 
 }  // namespace
 
-void PathWatch::reassign(BackendId id, Ipv4 address) {
+void PathWatch::reassign(BackendId id, Ipv4 address, Ipv4 node) {
   gates_.resize(std::max<size_t>(gates_.size(), index_of(id) + 1));
-  gates_[index_of(id)] = {.address = address};
+  gates_[index_of(id)] = {.address = address, .node = node};
   sick_.erase(id);
   tables_.paths.to(id).samples.set(0);
   tables_.paths.set_remedy(id, 0, {}, link_loses_large_);
@@ -62,7 +62,7 @@ std::optional<Instant> PathWatch::take(BackendId id, const PollAnswer& answer, b
                                        Instant now) {
   Watched& gate = gates_[index_of(id)];
   if (!answer.arrivals) {
-    if (gate.counts) reassign(id, gate.address);
+    if (gate.counts) reassign(id, gate.address, gate.node);
     return std::nullopt;
   }
   gate.counts = true;
@@ -155,7 +155,7 @@ void PathWatch::send_probes(BackendId id, uint32_t size, uint32_t copies) {
     Bytes bytes(label_size + size);
     write_label(bytes.data(), label, true);
     tables_.paths.count(id, path, size, bytes.data());
-    outbox_.packets.push_back({gates_[index_of(id)].address, std::move(bytes), data_port, path});
+    outbox_.packets.push_back({gates_[index_of(id)].node, std::move(bytes), data_port, path});
   }
 }
 

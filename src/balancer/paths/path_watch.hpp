@@ -28,7 +28,7 @@ class PathWatch {
       : tables_(tables), peers_(peers), health_(health), outbox_(outbox) {}
 
   // The id has become this gate's, or nobody's.
-  void reassign(BackendId id, Ipv4 address);
+  void reassign(BackendId id, Ipv4 address, Ipv4 node);
   void note_poll(BackendId id, uint32_t serial);
   // Something that was sent to the gate has drawn no answer, so it is tried even if no client's packet goes there.
   void suspect(BackendId id) { gates_[index_of(id)].is_suspect = true; }
@@ -58,6 +58,7 @@ class PathWatch {
  private:
   struct Watched {
     Ipv4 address;
+    Ipv4 node;
     PathLedger ledger;
     FaultMemory faults;
     PathResponse response;

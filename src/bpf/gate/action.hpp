@@ -153,7 +153,7 @@ HOVER_INLINE void count_delivered(const Packet& packet) {
 }
 
 // `socket` is the one that was judged. If it has closed since, the kernel would answer the packet with a RST, so the
-// packet is tied to it. That costs a route lookup.
+// packet is tied to it. That costs a route lookup. An endpoint's listener may be on a port where TCP would not look.
 HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Splice* splice, const Work& work) {
   const Packet& packet = work.in.packet;
   // After the merger, a segment is held against the socket's own numbers.
@@ -164,7 +164,7 @@ HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Splic
              send_to_merger(buffer, work.now_us / 1000) == TC_ACT_REDIRECT) {
     count_delivered(packet);
     return TC_ACT_REDIRECT;
-  } else if (packet.kind == PacketKind::segment && work.socket.state != SocketState::none &&
+  } else if (packet.kind == PacketKind::segment && (work.socket.state != SocketState::none || serves_endpoints) &&
              call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) != 0) {
     return drop(Drop::out_of_order);
   }

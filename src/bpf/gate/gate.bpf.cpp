@@ -11,10 +11,10 @@ extern "C" {
 }
 
 // Where the fleet's packets come in.
-extern "C" [[gnu::section("tc")]] int hover_gate_in(__sk_buff* buffer) { return hover::take_in(buffer); }
+HOVER_PROGRAM(hover_gate_in) { return hover::take_in(buffer); }
 
 // On the gate's own device, into which a rule routes all that is sent from the service's addresses.
-extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
+HOVER_PROGRAM(hover_gate_out) {
   using namespace hover;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer) || !is_from_service(buffer, tables->service)) return lost;
@@ -23,7 +23,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_out(__sk_buff* buffer) {
 
 // On the devices that replies leave by, for when that rule has been removed. One segment with the socket's real clock
 // could make the client refuse every stamp after it.
-extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
+HOVER_PROGRAM(hover_gate_net) {
   using namespace hover;
   if (buffer->tc_index == homeward) return pass_to_loopback(buffer, 0);
   if (buffer->tc_index == released || buffer->mark == reply_mark) return not_ours;
@@ -34,7 +34,7 @@ extern "C" [[gnu::section("tc")]] int hover_gate_net(__sk_buff* buffer) {
 
 // What the process writes into the gate's own device: a packet for a client, a probe, or a datagram that came in
 // fragments.
-extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
+HOVER_PROGRAM(hover_gate_own) {
   using namespace hover;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
@@ -46,25 +46,30 @@ extern "C" [[gnu::section("tc")]] int hover_gate_own(__sk_buff* buffer) {
 }
 
 // On the loopback, into which the kernel routes the host's own calls to a service's address.
-extern "C" [[gnu::section("tc")]] int hover_gate_call(__sk_buff* buffer) { return hover::route_own_call(buffer); }
+HOVER_PROGRAM(hover_gate_call) { return hover::route_own_call(buffer); }
 
 // On the other devices that lead to routers.
-extern "C" [[gnu::section("tc")]] int hover_gate_side(__sk_buff* buffer) { return hover::take_from_side(buffer); }
+HOVER_PROGRAM(hover_gate_side) { return hover::take_from_side(buffer); }
 
 // On the devices that may lead to containers.
-extern "C" [[gnu::section("tc")]] int hover_gate_box(__sk_buff* buffer) { return hover::route_guest_call(buffer); }
+HOVER_PROGRAM(hover_gate_box) { return hover::route_guest_call(buffer); }
 
 // Where segments come out of the merger. They go back to the fleet's device.
-extern "C" [[gnu::section("tc")]] int hover_gate_merged(__sk_buff* buffer) {
+HOVER_PROGRAM(hover_gate_merged) {
   using namespace hover;
   if (buffer->tc_index != merging) return TC_ACT_SHOT;
   buffer->queue_mapping = 0;
   return call<int>(BPF_FUNC_redirect, device(&GateLocal::fleet_device), uint64_t{BPF_F_INGRESS});
 }
 
+#ifndef HOVER_ENDPOINTS
+// On the node's end of each endpoint's side door.
+HOVER_PROGRAM(hover_gate_door) { return hover::take_from_door(buffer); }
+#endif
+
 // Never attached. The process runs it once for each SocketQuestion in a frame. It also corrects the flow's place among
 // the living.
-extern "C" [[gnu::section("tc")]] int hover_gate_look(__sk_buff* buffer) {
+HOVER_PROGRAM(hover_gate_look) {
   using namespace hover;
   const uint32_t at = buffer->cb[0]++ * sizeof(SocketQuestion);  // The kernel keeps that word between the runs.
   SocketQuestion question;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/gate/action.hpp"
+#include "bpf/gate/containers/side_doors.hpp"
 #include "bpf/gate/own_calls/guest_calls.hpp"
 #include "bpf/gate/services.hpp"
 #include "packet/tcp/socket_knock.hpp"
@@ -192,6 +193,11 @@ extern "C" [[gnu::noinline]] int hover_answer_knock(__sk_buff* buffer) {
     return not_ours;
   }
   const Ipv4 balancer{__builtin_bswap32(ends.from)};
+  if (const auto addressee = load<uint16_t>(datagram + SocketKnock::addressee_at);
+      !serves_endpoints && datagram[1] == Knock::type && addressee >= SocketKnock::of_endpoint &&
+      buffer->len == datagram_at + sizeof(SocketKnock)) {
+    return buffer->ifindex == loopback_index ? send_inward(buffer) : pass_door(buffer, door_of(backend_id(addressee)));
+  }
   if (Knock::is_in(datagram, tables->key, balancer, tables->self)) {
     tables->balancers.add(balancer);
   } else {
@@ -245,9 +251,11 @@ HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label&
   if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return take_untunnelled(buffer);
   if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return hover_answer_knock(buffer);
   if (buffer->ifindex == loopback_index) return send_inward(buffer);  // From a balancer on this host.
-  if (!tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);
+  // An endpoint's node has looked at the source.
+  if (!serves_endpoints && !tables.balancers.contains({load32(outer + 12)})) return drop(Drop::untrusted_source);
   if (const Drop fault = read_label(outer + outer_size, frame.end, label); fault != Drop::none) return drop(fault);
   if (label.leg != Leg::to_gate) return drop(Drop::bad_tunnel);
+  if (const uint64_t door = door_of(label.backend); door != 0) return pass_door(buffer, door);
   if (has_relays()) hover_hear_relay(load32(outer + 12));
   return CountMark::is_in(outer + outer_size) ? hover_count_arrival(buffer) : TC_ACT_OK;
 }

@@ -2,6 +2,7 @@
 // What the gate's programs and their loader agree on, beyond the tables.
 #pragma once
 
+#include "bpf/gate/containers/doors.hpp"
 #include "packet/gate/handshake/passed_syns.hpp"
 #include "packet/gate/paths/arrivals.hpp"
 #include "packet/gate/paths/default_way.hpp"
@@ -51,6 +52,7 @@ struct GateLocal {
   Shared<uint64_t> merges_until_ms;  // The process renews this while the merger is whole.
 
   Arrivals arrivals;
+  TargetPorts target_ports;  // An endpoint's.
 };
 
 // The frame that the process runs through hover_gate_look, to see a socket as the programs do.

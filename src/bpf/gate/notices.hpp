@@ -20,7 +20,9 @@ HOVER_INLINE GateTables* find_tables() { return only_value<GateTables>(&hover_ta
 HOVER_INLINE void notify(Notice::Kind kind, const Flow& flow, const Syn& syn,
                          Notice::Ending ending = Notice::Ending::other) {
   if (kind == Notice::Kind::none) return;
-  auto* notice = call<Notice*>(BPF_FUNC_ringbuf_reserve, &hover_notices_1, sizeof(Notice), 0ULL);
+  void* ring = own(&hover_notices_1);
+  if (ring == nullptr) return;
+  auto* notice = call<Notice*>(BPF_FUNC_ringbuf_reserve, ring, sizeof(Notice), 0ULL);
   if (notice == nullptr) {
     GateTables* tables = find_tables();
     if (tables != nullptr && kind != Notice::Kind::answered) tables->lost_notice.set(1);

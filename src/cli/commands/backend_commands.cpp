@@ -1,8 +1,10 @@
+#include <boost/algorithm/string.hpp>
 #include "cli/api_command.hpp"
 #include "cli/backend_list.hpp"
 #include "cli/backend_wait.hpp"
 #include "cli/views/text_table.hpp"
 #include "cli/views/views.hpp"
+#include "daemon/config.hpp"
 #include "fleet/base/text.hpp"
 #include "fleet/set/backend_set.hpp"
 #include "fleet/set/service_settings.hpp"
@@ -23,6 +25,10 @@ struct ChangeFlags {
   std::optional<std::string> pool;
   std::optional<std::string> zone;        // To put the backends in.
   std::optional<std::string> whole_zone;  // In place of addresses.
+  std::optional<std::string> netns;       // This and the next three are an endpoint's.
+  std::vector<std::string> target_ports;
+  std::optional<std::string> ready_check;
+  std::optional<std::string> on_drain;
   unsigned timeout_s = 60;
   bool force = false;
   bool dry_run = false;
@@ -41,20 +47,37 @@ std::set<std::string> members_of_zone(ApiClient& api, const std::string& zone) {
   return addresses;
 }
 
+std::set<std::string> backend_names(const std::vector<std::string>& values) try {
+  std::set<std::string> names;
+  for (const std::string& value : values) {
+    std::vector<std::string> parts;
+    for (const std::string& part : boost::split(parts, value, boost::is_any_of(","))) {
+      if (const std::string text = boost::trim_copy(part); !text.empty()) names.insert(to_string(backend_name(text)));
+    }
+  }
+  if (names.empty() && !values.empty()) throw Error("is empty; give an address such as 10.1.0.7");
+  return names;
+} catch (const Error& error) {
+  throw Error("ADDRESS: {}", error.what());
+}
+
 json::array targets_for(const std::set<std::string>& addresses, const ChangeFlags& flags) {
   json::array targets;
   for (const std::string& address : addresses) {
     json::object target = {{"address", address}};
     if (flags.zone) target["zone"] = *flags.zone;
     if (flags.max_connections) target["max_connections"] = *flags.max_connections;
+    if (flags.netns) target["netns"] = *flags.netns;
+    if (!flags.target_ports.empty()) target["target_ports"] = target_ports_json(flags.target_ports);
+    if (flags.ready_check) target["ready_check"] = *flags.ready_check;
+    if (flags.on_drain) target["on_drain"] = *flags.on_drain;
     targets.push_back(target.size() == 1 ? json::value(address) : json::value(std::move(target)));
   }
   return targets;
 }
 
 json::object make_change(ApiClient& api, const std::string& op, const ChangeFlags& flags) {
-  std::set<std::string> addresses;
-  for (const Ipv4 address : node_addresses("ADDRESS", flags.backends)) addresses.insert(to_string(address));
+  std::set<std::string> addresses = backend_names(flags.backends);
   if (flags.whole_zone) addresses = members_of_zone(api, *flags.whole_zone);
   json::object request = {{"op", op}, {"dry_run", flags.dry_run}};
   if (op == "apply") {
@@ -96,7 +119,8 @@ ChangeCommand add_change(CLI::App& parent, const std::string& op, const std::str
 
 ChangeCommand add_backend_change(CLI::App& parent, const std::string& op, const std::string& purpose) {
   const ChangeCommand command = add_change(parent, op, purpose);
-  command.app.add_option("ADDRESS", command.flags.backends, "The backends' IPv4 addresses")->required();
+  command.app.add_option("ADDRESS", command.flags.backends, "The backends' IPv4 addresses, or endpoints as NODE/NAME")
+      ->required();
   return command;
 }
 
@@ -127,6 +151,21 @@ void add_wait_for_service(const ChangeCommand& command) {
       ->capture_default_str();
 }
 
+void add_endpoint_terms(const ChangeCommand& command) {
+  const auto& [app, flags] = command;
+  CLI::Option* netns =
+      app.add_option("--netns", flags.netns, "An endpoint's network namespace, on its node")->type_name("PATH");
+  app.add_option("--target-port", flags.target_ports, "Its server listens for the service's PORT at TARGET")
+      ->type_name("PORT=TARGET")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(netns);
+  app.add_option("--ready-check", flags.ready_check, "As for `hover gate`, but called within the namespace")
+      ->type_name("URL")
+      ->needs(netns);
+  app.add_option("--on-drain", flags.on_drain, "Likewise")->type_name("URL")->needs(netns);
+}
+
 void add_backend_group(CLI::App& app) {
   CLI::App& backend = *app.add_subcommand("backend", "Add, drain, weigh, remove or list backends");
   backend.group("Operate the fleet")->require_subcommand(1);
@@ -139,6 +178,7 @@ void add_backend_group(CLI::App& app) {
   add.app.add_option("--zone", add.flags.zone, "Names the backends that may fail together");
   add.app.add_option("--max-connections", add.flags.max_connections, "Each takes no more than this; 0 is no cap")
       ->transform(whole_number(0, MemberTerms::largest_cap));
+  add_endpoint_terms(add);
   add_wait_for_service(add);
 
   const auto drain = add_backend_change(backend, "drain", "Send backends no new connections");

@@ -18,6 +18,8 @@ struct NodeFlags {
   std::string ready_check;
   std::string on_drain;
   std::string pin_dir;
+  std::vector<std::string> namespaces;
+  unsigned endpoint_connections = NodeOptions().endpoint_connections;
   bool bootstrap = false;
 
   [[nodiscard]] NodeOptions options() const {
@@ -29,7 +31,9 @@ struct NodeFlags {
             .interface = interface,
             .ready_check = ready_check,
             .on_drain = on_drain,
-            .pin_dir = pin_dir};
+            .pin_dir = pin_dir,
+            .namespaces = {namespaces.begin(), namespaces.end()},
+            .endpoint_connections = endpoint_connections};
   }
 };
 
@@ -78,6 +82,15 @@ void add_node_commands(CLI::App& app) {
                   "Where it pins the programs that must keep running while this process is down")
       ->capture_default_str()
       ->envname("HOVER_PIN_DIR");
+  gate.add_option("--namespaces", gate_flags->namespaces,
+                  "Serve endpoints whose network namespaces are in these folders, such as /run/netns")
+      ->type_name("FOLDER")
+      ->delimiter(',')
+      ->envname("HOVER_NAMESPACES");
+  gate.add_option("--endpoint-connections", gate_flags->endpoint_connections,
+                  "How many each endpoint's tables are sized for")
+      ->transform(whole_number(1024, FleetConfig::max_backend_connections))
+      ->capture_default_str();
   gate.callback([gate_flags] {
     const LogQueue log;
     run_gate(gate_flags->options());

@@ -77,6 +77,8 @@ struct Target {
   std::optional<std::string> zone;    // This and the next two are for `add` and `apply`.
   std::optional<uint32_t> max_connections;
   std::optional<std::string> pool;
+  // If `address` is an alias. Without a `netns` it only names the endpoint, which keeps the terms that it has.
+  std::optional<Endpoint> endpoint;
 
   friend bool operator==(const Target&, const Target&) = default;
 };
@@ -115,8 +117,9 @@ struct Change {
   // It adds these two to one that can bring addresses in.
   std::vector<Ipv4> nodes;             // The controllers, balancers and routers.
   uint64_t resting_from = UINT64_MAX;  // Clients may still carry an id that was abandoned at this counter or later.
-  std::vector<Ipv4> holding;           // It adds the members whose gates hold their drains back.
-  std::vector<Ipv4> switched_off;      // And those whose drains are spent, and whose gates it does not hear.
+  uint64_t resting_on_node_from = UINT64_MAX;  // The same for an endpoint's id, on its own node.
+  std::vector<Ipv4> holding;                   // It adds the members whose gates hold their drains back.
+  std::vector<Ipv4> switched_off;              // And those whose drains are spent, and whose gates it does not hear.
 
   bool backup_is_ours = false;  // It names this fleet. One from before 0.5.0 names none.
 

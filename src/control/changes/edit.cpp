@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "control/changes/block_edit.hpp"
+#include "control/changes/endpoint_edit.hpp"
 #include "control/changes/evicted.hpp"
 #include "control/changes/guards.hpp"
 #include "control/changes/last_server.hpp"
@@ -55,6 +56,7 @@ class Edit {
 
   void edit(const Target& target) {
     const std::optional<Membership> old = membership_of(records_, change_.service, target.address);
+    if (target.endpoint) check_endpoint(before_, change_, *target.endpoint, old ? old->endpoint : Endpoint{});
     const bool is_out = old && !old->backend.is_member() && is_evicted(records_, change_.service, target.address);
     if (change_.op == Op::add && change_.is_eviction) {
       if (is_out && set_.backends[index_of(old->backend.id)].address == target.address)
@@ -136,6 +138,7 @@ class Edit {
       member.drain = {{}, date_};
     }
     const std::optional<std::string> pool = target.pool ? target.pool : change_.pool;
+    if (target.endpoint && !target.endpoint->netns.empty()) member.endpoint = {*target.endpoint, date_};
     if (pool || starts_afresh) member.pool = {pool.value_or(""), date_};
     return member;
   }
@@ -175,13 +178,27 @@ class Edit {
     return {order, date_};
   }
 
+  [[nodiscard]] std::vector<BackendId> choose_ids() const {
+    const std::vector<std::optional<BackendId>> own = ids_from_own_nodes(before_, change_, newcomers_, returning_);
+    absl::flat_hash_set<BackendId> taken = returning_;
+    for (const std::optional<BackendId>& id : own) {
+      if (id) taken.insert(*id);
+    }
+    std::vector<BackendId> spare = spare_ids(set_, newcomers_.size() + returning_.size(), least_id_);
+    std::erase_if(spare, [&](BackendId id) { return taken.contains(id); });
+    std::vector<BackendId> ids;
+    for (auto next = spare.begin(); const std::optional<BackendId>& id : own) {
+      if (!id && next == spare.end()) refuse_as_full(max_backends);
+      if (!id && index_of(*next) < set_.backends.size()) check_rested(change_, set_.backends[index_of(*next)]);
+      ids.push_back(id ? *id : *next++);
+    }
+    return ids;
+  }
+
   void admit_newcomers() {
     if (newcomers_.empty()) return;
-    std::vector<BackendId> ids = spare_ids(set_, newcomers_.size() + returning_.size(), least_id_);
-    std::erase_if(ids, [&](BackendId id) { return returning_.contains(id); });
-    if (ids.size() < newcomers_.size()) refuse_as_full(max_backends);
+    const std::vector<BackendId> ids = choose_ids();
     for (size_t i = 0; i < newcomers_.size(); ++i) {
-      if (index_of(ids[i]) < set_.backends.size()) check_rested(change_, set_.backends[index_of(ids[i])]);
       const RecordKey<MemberRecord> key = key_of(newcomers_[i]->address);
       const MemberRecord former = key.in(records_);
       MemberRecord member = enrolled({}, *newcomers_[i]);
@@ -355,6 +372,7 @@ Effect apply_change(Records& records, const Change& change, const Date& date, ui
     if (sets_weights(change)) check_weights(*before, *after);
     check_result(change, before->set, after->set, after->service);
     check_services(change, *before, *after);
+    check_namespaces(change, *after);
     if (!change.force) check_pools(change, *before, *after);
     // Every gate holds every service, and this makes them all fetch the next version.
     const bool concerns_all = change.services && before->services != after->services;
@@ -378,8 +396,10 @@ Effect compare_views(const SignedSet& before, const SignedSet& after, bool in_fu
   const ServiceSettings none;
   std::vector parts = {describe_difference(before.service.value_or(none), after.service.value_or(none)),
                        describe_difference(before.policy, after.policy),
-                       describe_difference(before.services, after.services, in_full), changed_deadlines(before, after),
-                       add_changed_terms(effect, before, after)};
+                       describe_difference(before.services, after.services, in_full),
+                       changed_deadlines(before, after),
+                       add_changed_terms(effect, before, after),
+                       add_changed_endpoints(effect, before, after)};
   std::erase(parts, "");
   effect.reason = fmt::to_string(fmt::join(parts, "; "));
   return effect;

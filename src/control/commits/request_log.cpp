@@ -23,6 +23,7 @@ Digest content_of(const Change& change) {
     write_named("zone", target.zone);
     write_named("max_connections", target.max_connections);
     write_named("pool", target.pool);
+    write_named("endpoint", target.endpoint);
   }
   if (change.deadline_s) writer.write(*change.deadline_s);
   if (!change.backup.empty()) writer.write(digest(change.backup));

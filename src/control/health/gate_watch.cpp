@@ -33,6 +33,7 @@ constexpr Duration behind_until_outdated = 4s;  // Two of the longest rounds: a 
 constexpr Duration first_survey_time = 1s;
 constexpr Duration word_lapse = word_life + 50ms;  // For a gate's slow clock, and the resets that it is just sending.
 constexpr Duration id_rest = 3h;  // Longer than TCP retransmits, or by default stays silent before its keepalives fail.
+constexpr Duration id_rest_on_node = 1min;
 
 std::span<const Door> each_of(const SharedDoors& doors) { return doors ? *doors : std::span<const Door>(); }
 
@@ -136,6 +137,7 @@ void GateWatch::set_backends(SharedSet set, const InForce& settings, Instant now
   if (backends.size() < gates_.size()) {
     gates_.clear();
     index_.clear();
+    endpoints_.clear();
   }
   gates_.resize(backends.size());
   members_ = std::ranges::count_if(backends, &Backend::is_member);
@@ -168,6 +170,9 @@ void GateWatch::follow_entry(size_t index, bool skipped, Instant now) {
   if (gate.backend.drain != backend.drain) gate.drain_seen = now;
   if (skipped || backend.state != BackendState::active) gate.well_since.reset();
   gate.drain_before = skipped ? 0 : gate.backend.drain;
+  if (gate.endpoint) endpoints_.remove(gate.endpoint->node, backend.id);
+  gate.endpoint = set_->endpoint_of(backend.address);
+  if (gate.endpoint && backend.is_member()) endpoints_.add(gate.endpoint->node, backend.id);
   gate.backend = backend;
   gate.entry_seen = now;
   judge(gate, now);
@@ -187,7 +192,11 @@ void GateWatch::start_over(size_t index, Ipv4 address) {
   Gate& gate = gates_[index];
   if (find(gate.backend.address) == &gate) index_.erase(gate.backend.address);
   index_[address] = index;
+  if (gate.endpoint) endpoints_.remove(gate.endpoint->node, backend_id(index));
   Gate former = std::exchange(gate, {.polled = gate.polled, .answered = gate.polled});
+  // The clients of the id's last endpoint may still hold its cookies. So the next takes the seals up as a new boot
+  // does.
+  if (former.endpoint) gate.sealing = former.sealing;
   if (former.backend.address != address) return;
   gate.drain_seen = former.drain_seen;
   gate.sealing = former.sealing;
@@ -319,14 +328,22 @@ void GateWatch::tick(Instant now) {
     Gate& gate = gates_[next_turn_];
     if (!gate.backend.is_member()) continue;
     turn_at_ += turn;
-    ++gate.missed;
-    poll(gate, now);
-    if (gate.silent()) {
-      gate.well_since.reset();
-      tell_news(gate);
+    if (!gate.endpoint) {
+      take_turn(gate, now);
+    } else if (const auto together = endpoints_.on(gate.endpoint->node); together.front() == gate.backend.id) {
+      for (const BackendId id : together) take_turn(gates_[index_of(id)], now);  // Their polls share datagrams.
     }
-    judge(gate, now);
   }
+}
+
+void GateWatch::take_turn(Gate& gate, Instant now) {
+  ++gate.missed;
+  poll(gate, now);
+  if (gate.silent()) {
+    gate.well_since.reset();
+    tell_news(gate);
+  }
+  judge(gate, now);
 }
 
 bool GateWatch::unconfirmed(Ipv4 address) const {
@@ -385,6 +402,11 @@ std::optional<Instant> GateWatch::answered_at(Ipv4 address) const {
 
 void GateWatch::hurry(Ipv4 address) {
   if (find(address) != nullptr && is_hurried_.insert(address).second) hurried_.push_back(address);
+}
+
+void GateWatch::hurry_node(Ipv4 node) {
+  hurry(node);
+  for (const BackendId id : endpoints_.on(node)) hurry(gates_[index_of(id)].backend.address);
 }
 
 void GateWatch::hurry_unknown() {
@@ -476,6 +498,7 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
     view.has_contested_id = gate.status && gate.status->applied >= gate.backend.changed_at &&
                             gate.status->id.value_or(gate.backend.id) != gate.backend.id;
     view.terms = set_->terms_of(gate.backend.id);
+    view.endpoint = gate.endpoint;
     view.release = gate.doors.release();
     view.ailments = std::move(found.ailments);
     view.is_spare = is_spare(gate);
@@ -545,6 +568,15 @@ uint64_t GateWatch::resting_from(Instant now) const {
   for (const Gate& gate : gates_) {
     if (gate.backend.state != BackendState::abandoned) continue;
     if (now - gate.entry_seen < id_rest) earliest = std::min(earliest, gate.backend.changed_at);
+  }
+  return earliest;
+}
+
+uint64_t GateWatch::resting_on_node_from(Instant now) const {
+  uint64_t earliest = set_ ? set_->set.counter + 1 : 0;
+  for (const Gate& gate : gates_) {
+    if (gate.endpoint && !gate.backend.is_member() && now - gate.entry_seen < id_rest_on_node)
+      earliest = std::min(earliest, gate.backend.changed_at);
   }
   return earliest;
 }

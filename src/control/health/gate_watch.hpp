@@ -16,6 +16,7 @@
 #include "control/saved_observations.hpp"
 #include "fleet/channel/channel.hpp"
 #include "fleet/set/in_force.hpp"
+#include "fleet/set/node_members.hpp"
 
 namespace hover {
 
@@ -64,6 +65,8 @@ class GateWatch {
   [[nodiscard]] std::optional<Instant> answered_at(Ipv4 address) const;
   // Polls it ahead of its turn, if it is a gate. All such polls share one budget, and a gate waits for it only once.
   void hurry(Ipv4 address);
+  // The same for the host that has that address, and for its endpoints.
+  void hurry_node(Ipv4 node);
   // The same for every member that has yet to report on its doors.
   void hurry_unknown();
   // Asks gates about the doors that the change would bring to their pools. The answers show in survey().
@@ -96,6 +99,8 @@ class GateWatch {
   [[nodiscard]] bool is_forked() const { return is_forked_; }
   // The earliest counter at which an id was abandoned that clients may still carry.
   [[nodiscard]] uint64_t resting_from(Instant now) const;
+  // The earliest at which an endpoint left whose node may still be ending its connections.
+  [[nodiscard]] uint64_t resting_on_node_from(Instant now) const;
 
  private:
   // The last time that a gate's permit scope may have narrowed.
@@ -106,6 +111,7 @@ class GateWatch {
 
   struct Gate {
     Backend backend;
+    SharedEndpoint endpoint;    // Null for a host.
     uint64_t drain_before = 0;  // Of the entry that `backend` replaced, if that is known.
     Instant drain_seen;  // When this controller learnt of `backend.drain`, even 0, or knows that it was asked for.
     Instant entry_seen;  // When it learnt of `backend`.
@@ -153,6 +159,7 @@ class GateWatch {
   void apply_saved_observations();
   void note_version(const Version& version);
   void check_history(Gate& gate, const PollAnswer& answer, Instant now);
+  void take_turn(Gate& gate, Instant now);
   void poll_hurried(Instant now);
   void poll(Gate& gate, Instant now);
   void judge(const Gate& gate, Instant now);
@@ -183,6 +190,7 @@ class GateWatch {
   uint16_t members_ = 0;
   std::vector<Gate> gates_;  // By id.
   absl::flat_hash_map<Ipv4, size_t> index_;
+  NodeMembers endpoints_;
   size_t next_turn_ = 0;
   Instant turn_at_;
   std::deque<Ipv4> hurried_;

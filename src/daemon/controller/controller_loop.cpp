@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "daemon/role_metrics.hpp"
+#include "fleet/set/endpoint_names.hpp"
 #include "os/files.hpp"
 
 namespace hover {
@@ -100,7 +101,8 @@ void ControllerLoop::turn(ReplicaHost& store) {
   saved_observations_.tend(time);
   if (time >= news_at_) {
     news_at_ = time + 1s;
-    for (const std::string& line : controller_.take_news()) spdlog::info("{}", line);
+    for (const std::string& line : controller_.take_news())
+      spdlog::info("{}", name_endpoints(line, controller_.set().get()));
   }
 
   // The balancers' copy leaves before the acknowledgement does.

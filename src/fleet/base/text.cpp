@@ -29,6 +29,7 @@ std::optional<Address> parse_address(std::string_view text) {
 }
 
 std::string to_string(Ipv4 address) {
+  if (is_alias(address)) return fmt::format("@{:x}", address.value);  // See name_endpoints().
   Raw raw{};
   store32(raw.data(), address.value);
   return to_string(Address::from_ipv4(raw.data()));

@@ -11,6 +11,9 @@
 
 namespace hover {
 
+// Whether it stands for an endpoint, and is no host's address. See alias_of().
+[[nodiscard]] constexpr bool is_alias(Ipv4 member) { return member.value >> 28 == 0xe; }
+
 [[nodiscard]] std::optional<Ipv4> parse_ipv4(std::string_view text);
 [[nodiscard]] std::optional<Address> parse_address(std::string_view text);
 

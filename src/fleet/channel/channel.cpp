@@ -12,18 +12,24 @@ constexpr size_t overhead = Knock::envelope_size + mac_size;
 struct Opened {
   Envelope envelope;
   ByteView body;
+  bool is_bundle = false;
 };
 
 std::optional<Opened> open_envelope(ByteView datagram) {
-  if (datagram.size() < mac_size || datagram.size() > max_message_size) return std::nullopt;
+  if (datagram.size() < mac_size || datagram.size() > max_message_size + BundleHeading::wire_size) return std::nullopt;
   Reader reader(datagram.first(datagram.size() - mac_size));
   Envelope envelope;
   reader.read(envelope);
   if (!reader.ok() || envelope.format != Envelope::current_format) return std::nullopt;
-  return Opened{envelope, reader.rest()};
+  const bool is_bundle = (envelope.type & bundle_bit) != 0;
+  envelope.type &= ~bundle_bit;
+  if (!is_bundle && datagram.size() > max_message_size) return std::nullopt;
+  return Opened{envelope, reader.rest(), is_bundle};
 }
 
-std::optional<Message> decode_message(const Opened& opened) { return read_body(opened.envelope.type, opened.body); }
+std::optional<Message> decode_message(const Opened& opened) {
+  return opened.is_bundle ? std::nullopt : read_body(opened.envelope.type, opened.body);
+}
 
 // A balancer that starts with its control port shut would never hear a hello there.
 bool tells_of_deafness(const Opened& opened) {
@@ -35,6 +41,7 @@ bool tells_of_deafness(const Opened& opened) {
 }  // namespace
 
 Lane lane_of(uint8_t type) {
+  type &= ~bundle_bit;
   if (type == PollAnswer::type || type == Knock::type) return Lane::poll_answers;
   return type == Query::type || type == Answers::type ? Lane::queries : Lane::changes;
 }
@@ -53,10 +60,25 @@ std::optional<Received> peek(ByteView datagram) {
   return Received{opened->envelope.from, {}, std::move(*message)};
 }
 
+std::vector<Message> peek_all(ByteView datagram) {
+  std::vector<Message> messages;
+  const auto opened = open_envelope(datagram);
+  const auto take = [&](const BundleHeading& /*heading*/, ByteView body) {
+    if (auto message = read_body(opened->envelope.type, body)) messages.push_back(std::move(*message));
+  };
+  if (opened && opened->is_bundle) std::ignore = for_each_bundled(opened->body, take);
+  if (opened && !opened->is_bundle) take({}, opened->body);
+  return messages;
+}
+
 Channel::Channel(Ipv4 self, std::vector<ControlKey> keys, uint64_t seed)
     : self_(self), keys_(std::move(keys)), nonce_(seed), session_(next_nonce()) {}
 
 void Channel::send(Ipv4 to, const Message& message, Ipv4 via, Aim aim) {
+  if (node_ != nullptr || is_alias(to)) {
+    Channel& node = node_ != nullptr ? *node_ : *this;
+    return node.bundle(self_, to, is_alias(to) ? node.node_of_(to) : to, message, via, aim);
+  }
   const Way way = choose_way(aim, via, path_to_(to));
   Link& link = link_to(to);
   body_.clear();
@@ -69,7 +91,61 @@ void Channel::send(Ipv4 to, const Message& message, Ipv4 via, Aim aim) {
   } while (!rest.empty());
 }
 
+void Channel::reply(const Received& request, const Message& message) {
+  if (!request.node && !request.to) return send(request.from, message, request.via);
+  Channel& node = node_ != nullptr ? *node_ : *this;
+  node.bundle(request.to ? request.to : self_, request.from, request.origin(), message, request.via, Aim::arrive);
+}
+
+void Channel::bundle(Ipv4 from, Ipv4 to, Ipv4 node, const Message& message, Ipv4 via, Aim aim) {
+  if (!node) return drops_.count(Drop::send_failed);
+  const Bundles::Destination destination{node, type_of(message), choose_way(aim, via, path_to_(to))};
+  body_.clear();
+  append_body(body_, message);
+  ByteView rest = body_;
+  do {
+    const size_t share = next_share(message, rest, max_message_size - overhead);
+    bundles_.add(destination, from, to, rest.first(share), max_message_size - overhead,
+                 std::bind_front(&Channel::seal_bundle, this));
+    rest = rest.subspan(share);
+  } while (!rest.empty());
+}
+
+void Channel::seal_bundle(const Bundles::Destination& destination, ByteView bundle) {
+  Link& link = link_to(destination.node);
+  const uint8_t type = destination.type | bundle_bit;
+  seal({.type = type, .to = destination.node, .session = session_, .echo = link.echo}, link, destination.way, bundle);
+}
+
+std::vector<Datagram> Channel::take_outgoing() {
+  bundles_.seal_all(std::bind_front(&Channel::seal_bundle, this));
+  return std::exchange(outgoing_, {});
+}
+
+// A node speaks only for itself and for endpoints, and not for one that is known to be elsewhere.
+std::optional<Received> Channel::unbundle(const Envelope& envelope, Ipv4 via, ByteView bundle) {
+  const auto take = [&](const BundleHeading& heading, ByteView body) {
+    const Ipv4 node = is_alias(heading.from) ? node_of_(heading.from) : heading.from;
+    std::optional<Message> message = read_body(envelope.type, body);
+    if (!message || !heading.from || (node && node != envelope.from) || (heading.to != self_ && !is_alias(heading.to)))
+      return drops_.count(Drop::bad_message);
+    Received& received = unbundled_.emplace_back(heading.from, via, std::move(*message));
+    if (is_alias(heading.from)) received.node = envelope.from;
+    if (is_alias(heading.to)) received.to = heading.to;
+  };
+  if (!for_each_bundled(bundle, take)) drops_.count(Drop::bad_message);
+  return receive_next();
+}
+
+std::optional<Received> Channel::receive_next() {
+  if (unbundled_.empty()) return std::nullopt;
+  Received next = std::move(unbundled_.front());
+  unbundled_.pop_front();
+  return next;
+}
+
 std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hello_aim) {
+  unbundled_.clear();
   const auto opened = open_envelope(datagram);
   if (!opened || !authentic(datagram)) return drop(Drop::bad_message);
   const Envelope& envelope = opened->envelope;
@@ -97,6 +173,7 @@ std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hel
   const uint64_t last_answer = link.windows.at(static_cast<size_t>(Lane::poll_answers)).newest();
   if (envelope.type == Hello::type && envelope.counter < last_answer) return std::nullopt;
 
+  if (opened->is_bundle) return unbundle(envelope, via, opened->body);
   auto message = decode_message(*opened);
   if (!message) return drop(Drop::bad_message);
   return Received{envelope.from, via, std::move(*message)};
@@ -149,7 +226,7 @@ void Channel::seal(Envelope envelope, Link& link, Way way, ByteView body) {
   writer.write(envelope);
   bytes.insert(bytes.end(), body.begin(), body.end());
   writer.write(mac(keys_.front(), bytes));
-  assert(bytes.size() <= max_message_size);
+  assert(bytes.size() <= max_message_size + ((envelope.type & bundle_bit) != 0 ? BundleHeading::wire_size : 0));
   outgoing_.push_back({way.relay ? way.relay : envelope.to, std::move(bytes), way.port});
 }
 

@@ -6,6 +6,8 @@
 #include <optional>
 #include <utility>
 
+#include <deque>
+#include "fleet/channel/bundles.hpp"
 #include "fleet/channel/replay_window.hpp"
 #include "fleet/channel/ways.hpp"
 #include "fleet/messages/messages.hpp"
@@ -55,10 +57,17 @@ struct Received {
   Ipv4 from;
   Ipv4 via;  // The balancer that relayed it, if any.
   Message message;
+  Ipv4 node;  // If `from` is an endpoint's alias: the node that sent it.
+  Ipv4 to;    // If it is for an endpoint of this node: its alias.
+
+  [[nodiscard]] Ipv4 origin() const { return node ? node : from; }
 };
 
 // Decodes a datagram without checking its MAC, for tools that watch the wire.
 [[nodiscard]] std::optional<Received> peek(ByteView datagram);
+
+// The same for one that may be a bundle.
+[[nodiscard]] std::vector<Message> peek_all(ByteView datagram);
 
 // Unreliable, authenticated messages between nodes, none of which is accepted twice, with no help from clocks or disks.
 //
@@ -74,6 +83,9 @@ class Channel {
   // The first key signs and all are accepted, so that keys can be rotated. `seed` must differ between starts.
   Channel(Ipv4 self, std::vector<ControlKey> keys, uint64_t seed);
 
+  // An endpoint's way to send. Its messages leave by its node's channel, which also receives for it.
+  Channel(Channel& node, Ipv4 alias) : self_(alias), node_(&node) {}
+
   [[nodiscard]] Ipv4 address() const { return self_; }
   void set_keys(std::vector<ControlKey> keys) { keys_ = std::move(keys); }
 
@@ -85,17 +97,24 @@ class Channel {
   using PathFinder = std::function<KnownPath(Ipv4)>;
   void set_path_finder(PathFinder finder) { path_to_ = std::move(finder); }
 
+  // Says on which node an alias is, or none. Without one, only replies reach endpoints.
+  using NodeFinder = std::function<Ipv4(Ipv4)>;
+  void set_node_finder(NodeFinder finder) { node_of_ = std::move(finder); }
+
   // Lets so many of a sender's later datagrams overtake its query. Call it before the first receive().
   void widen_query_window(size_t width) { query_window_ = width; }
 
   // A divisible message that is too long goes in several datagrams. Any other must fit in one.
   void send(Ipv4 to, const Message& message, Ipv4 via = {}, Aim aim = Aim::arrive);
-  void reply(const Received& request, const Message& message) { send(request.from, message, request.via); }
+  void reply(const Received& request, const Message& message);
 
   // `source` is the address that the datagram came from. A Hello that it draws is sent with `hello_aim`.
   [[nodiscard]] std::optional<Received> receive(Ipv4 source, ByteView datagram, Aim hello_aim = Aim::control_path);
 
-  [[nodiscard]] std::vector<Datagram> take_outgoing() { return std::exchange(outgoing_, {}); }
+  // The next message of the last datagram, which may have been a bundle.
+  [[nodiscard]] std::optional<Received> receive_next();
+
+  [[nodiscard]] std::vector<Datagram> take_outgoing();
   [[nodiscard]] const DropCounts& drops() const { return drops_; }
 
  private:
@@ -108,6 +127,9 @@ class Channel {
     std::array<ReplayWindow, lane_count - 1> windows;
   };
 
+  void bundle(Ipv4 from, Ipv4 to, Ipv4 node, const Message& message, Ipv4 via, Aim aim);
+  void seal_bundle(const Bundles::Destination& destination, ByteView bundle);
+  [[nodiscard]] std::optional<Received> unbundle(const Envelope& envelope, Ipv4 via, ByteView bundle);
   [[nodiscard]] bool authentic(ByteView datagram) const;
   [[nodiscard]] bool linked(Ipv4 node) const;
   [[nodiscard]] Link& link_to(Ipv4 node);
@@ -120,12 +142,16 @@ class Channel {
 
   Ipv4 self_;
   std::vector<ControlKey> keys_;
-  uint64_t nonce_;
-  uint64_t session_;
+  Channel* node_ = nullptr;  // For an endpoint's.
+  uint64_t nonce_ = 0;
+  uint64_t session_ = 0;
   size_t query_window_ = ReplayWindow::least_width;
   absl::flat_hash_map<Ipv4, Link> links_;
   RelayRule may_relay_ = [](const Envelope& /*envelope*/) { return true; };
   PathFinder path_to_ = [](Ipv4 /*node*/) { return KnownPath{}; };
+  NodeFinder node_of_ = [](Ipv4 /*alias*/) { return Ipv4{}; };
+  Bundles bundles_;
+  std::deque<Received> unbundled_;
   Bytes body_;  // Kept for its capacity.
   std::vector<Datagram> outgoing_;
   DropCounts drops_;

@@ -29,6 +29,7 @@ constexpr std::array<Words, static_cast<size_t>(last_of(Ill{})) + 1> words{{
     {"dropping", "the host drops new connections; check its firewall, and whether its conntrack table is full"},
     {"hanging_up", "the server hangs up on new connections at once; check its limit on open files"},
     {"slow", "the server accepts connections far more slowly than the others"},
+    {"no_namespace", "its network namespace is missing, or its node's gate may not enter it; see that gate's log"},
     {"unknown", "the gate gives a reason that this release does not know; run `hover doctor` there"},
 }};
 

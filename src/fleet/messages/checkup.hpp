@@ -24,6 +24,7 @@ enum class Ill : uint8_t {
   dropping,       // The host drops what would open the socket.
   hanging_up,     // The server closes connections at once, having sent nothing.
   slow,           // The server leaves connections in its queue for 200 ms or more.
+  no_namespace,   // An endpoint's gate cannot enter the namespace that the set names.
   unknown,        // Any reason that a later release has added.
 };
 constexpr Ill last_of(Ill /*tag*/) { return Ill::unknown; }

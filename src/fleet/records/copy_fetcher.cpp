@@ -16,15 +16,15 @@ constexpr size_t max_request_size = 1280;
 // Only a gate answers polls, and one gate's part of a version is as good as another's.
 void CopyFetcher::heard(const Received& message, const Version& theirs, Instant now) {
   const bool is_gate = std::holds_alternative<PollAnswer>(message.message);
-  heard(message, theirs, is_gate ? scope_of_services() : scopes_[message.from], now);
+  heard(message, theirs, is_gate ? scope_of_services() : scopes_[message.origin()], now);
 }
 
 void CopyFetcher::heard(const Received& message, const Version& theirs, const Scope& scope, Instant now) {
   if (theirs < shelf_.version() || shelf_.has_seen(theirs, scope)) return;
-  Fetch fetch{message.from, message.via, {.version = theirs, .scope = scope}};
+  Fetch fetch{message.origin(), message.via, {.version = theirs, .scope = scope}};
   std::optional<Fetch>& slot = theirs > shelf_.version() ? newer_ : older_;
   if (is_free_for(slot, theirs)) return ask(slot.emplace(std::move(fetch)), now);
-  if (&slot != &newer_ || (next_ && message.from == slot->source)) return;
+  if (&slot != &newer_ || (next_ && fetch.source == slot->source)) return;
   // Gates are heard far more often, and must not keep a whole copy from its turn.
   const bool waits_for_whole = next_ && next_->copy.scope == Scope{} && slot->copy.scope != Scope{};
   if (!waits_for_whole || scope == Scope{}) next_ = std::move(fetch);

@@ -13,7 +13,7 @@ struct Membership {
   bool is_held = false;
   bool has_crashed = false;
   BackendId stamped_id = {};  // Its own, unless a join has changed that while its gate had connections.
-  MemberEndpoint endpoint;
+  Endpoint endpoint;
   MemberTerms terms;
 
   friend bool operator==(const Membership&, const Membership&) = default;

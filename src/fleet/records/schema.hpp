@@ -6,6 +6,7 @@
 
 #include "fleet/base/role.hpp"
 #include "fleet/records/records.hpp"
+#include "fleet/set/endpoint.hpp"
 #include "fleet/set/level.hpp"
 #include "fleet/set/policy.hpp"
 
@@ -155,18 +156,6 @@ enum class Presence : uint8_t {
 };
 constexpr Presence last_of(Presence /*tag*/) { return Presence::forced_out; }
 
-// Where a member's server is, if not on a host of its own or on the listener's port.
-struct MemberEndpoint {
-  Ipv4 node;  // Whose gate serves it.
-  uint16_t port = 0;
-
-  friend bool operator==(const MemberEndpoint&, const MemberEndpoint&) = default;
-  static void fields(auto& self, auto& field) {
-    field(1, self.node);
-    field(2, self.port);
-  }
-};
-
 // One backend of one service. fleet/records/membership.hpp says what the fields add up to.
 struct MemberRecord {
   Dated<BackendId> id;
@@ -174,7 +163,7 @@ struct MemberRecord {
   Dated<DrainOrder> drain;
   Dated<uint16_t> weight;
   Dated<std::string> pool;
-  Dated<MemberEndpoint> endpoint;
+  Dated<Endpoint> endpoint;
   Dated<uint32_t> max_connections;  // Zero means no cap.
   Dated<std::string> zone;
 

@@ -14,7 +14,9 @@ void put(SignedSet& view, const Membership& member) {
   while (backends.size() <= index_of(id)) {
     backends.push_back({.id = backend_id(backends.size()), .state = BackendState::removed});
   }
-  backends[index_of(id)] = member.backend;
+  const Ipv4 former = std::exchange(backends[index_of(id)], member.backend).address;
+  view.endpoints.erase(former);
+  if (member.endpoint.node) view.endpoints[member.backend.address] = std::make_shared<Endpoint>(member.endpoint);
   if (member.terms != view.terms_of(id)) {
     view.terms.resize(backends.size());
     view.terms[index_of(id)] = member.terms;
@@ -30,6 +32,7 @@ void put(SignedSet& view, const Membership& member) {
 void read_members(SignedSet& view, const Records& records, std::string_view service) {
   view.set.backends.clear();
   view.terms.clear();
+  view.endpoints.clear();
   view.held.clear();
   view.kept_ids.clear();
   view.is_overfull = false;

@@ -1,6 +1,8 @@
 #include "fleet/set/backend_set.hpp"
 
 #include <algorithm>
+#include "fleet/records/copy.hpp"
+#include "fleet/records/schema.hpp"
 
 namespace hover {
 
@@ -28,6 +30,19 @@ const Backend* BackendSet::find(Ipv4 address) const {
 const MemberTerms& SignedSet::terms_of(BackendId member) const {
   static const MemberTerms defaults;
   return index_of(member) < terms.size() ? terms[index_of(member)] : defaults;
+}
+
+SharedEndpoint SignedSet::endpoint_of(Ipv4 member) const {
+  if (!is_alias(member) || !copy) return nullptr;
+  if (const auto found = endpoints.find(member); found != endpoints.end()) return found->second;
+  Endpoint former = member_key(default_name, member).in(copy->records).endpoint.value;  // Its id has passed on.
+  return former.node ? std::make_shared<const Endpoint>(std::move(former)) : nullptr;
+}
+
+Ipv4 SignedSet::node_of(Ipv4 member) const {
+  if (!is_alias(member)) return member;
+  const SharedEndpoint endpoint = endpoint_of(member);
+  return endpoint ? endpoint->node : Ipv4{};
 }
 
 }  // namespace hover

@@ -7,7 +7,9 @@
 #include <tuple>
 #include <vector>
 
+#include <absl/container/flat_hash_map.h>
 #include "fleet/channel/crypto.hpp"
+#include "fleet/set/endpoint.hpp"
 #include "fleet/set/level.hpp"
 #include "fleet/set/policy.hpp"
 #include "fleet/set/service_settings.hpp"
@@ -29,7 +31,7 @@ inline constexpr uint16_t max_weight = 1000;
 
 struct Backend {
   BackendId id = {};
-  Ipv4 address;
+  Ipv4 address;         // For an endpoint, its alias.
   uint16_t weight = 1;  // From 1 to max_weight.
   BackendState state = BackendState::active;
   uint64_t drain = 0;  // While draining or leaving: names this drain and its deadline (fleet/set/drain.hpp). Else 0.
@@ -81,6 +83,7 @@ struct BackendSet {
 };
 
 struct SignedCopy;
+using SharedEndpoint = std::shared_ptr<const Endpoint>;
 
 // The fleet, as a version that the controllers signed has it. It is immutable, and may be shared between threads.
 struct SignedSet {
@@ -91,6 +94,7 @@ struct SignedSet {
   std::map<BackendId, BackendId> kept_ids;  // By member: the id that its gate stamps with, if that is not its own.
   bool is_overfull = false;                 // A member's id is another's too, or a later holder's that has left.
   std::shared_ptr<const SignedCopy> copy;   // What it was read from.
+  absl::flat_hash_map<Ipv4, SharedEndpoint> endpoints;  // By alias, for each of `set.backends` that has one.
   Policy policy;
   std::vector<MemberTerms> terms;      // By id. Those beyond its end have the defaults.
   SharedServices services;             // Null until the default service has settings. Act on in_force().
@@ -105,6 +109,10 @@ struct SignedSet {
   // Whether no node runs the last release, or can go back to it.
   [[nodiscard]] bool is_upgrade_finished() const { return level >= current_level; }
   [[nodiscard]] const MemberTerms& terms_of(BackendId member) const;
+  // Null for a host, and for an alias of which there is no record.
+  [[nodiscard]] SharedEndpoint endpoint_of(Ipv4 member) const;
+  // Where packets for a present or former member go. None for an alias of which there is no record.
+  [[nodiscard]] Ipv4 node_of(Ipv4 member) const;
   [[nodiscard]] BackendId stamped_id(BackendId member) const {
     const auto kept = kept_ids.find(member);
     return kept != kept_ids.end() ? kept->second : member;

@@ -38,7 +38,6 @@ struct MemberTerms {
   uint32_t max_connections = 0;  // Zero means no cap.
   uint32_t spread_s = 0;         // Its drain closes connections evenly over so long before the deadline.
   std::string pool{default_name};
-  std::string name;  // Tells it from the other endpoints of its node. Empty if it is the whole host.
 
   friend bool operator==(const MemberTerms&, const MemberTerms&) = default;
 };

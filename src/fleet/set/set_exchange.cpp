@@ -18,7 +18,9 @@ SetExchange::SetExchange(Channel& channel, std::vector<VerifyingKey> keys, Ipv4 
       keys_(std::move(keys)),
       shelf_(!gate),
       server_(channel, shelf_),
-      fetcher_(channel, shelf_, gate) {}
+      fetcher_(channel, shelf_, gate) {
+  channel.set_node_finder([this](Ipv4 alias) { return set() ? set()->node_of(alias) : Ipv4{}; });
+}
 
 void SetExchange::set_keys(std::vector<VerifyingKey> keys) {
   keys_ = std::move(keys);

@@ -178,7 +178,8 @@ std::vector<Ailment> Health::ailments() const {
     const auto own = watched.ill() ? watched.ill() : watched.outcomes.ill();
     const auto general = general_[watched.at.door.ipv6 ? 1 : 0];
     // A host that is not set up answers no probe either.
-    if (const auto ill = general && own.value_or(Ill::blocked) == Ill::blocked ? general : own) {
+    const bool is_the_cause = general == Ill::no_namespace || (general && own.value_or(Ill::blocked) == Ill::blocked);
+    if (const auto ill = is_the_cause ? general : own) {
       ailments.push_back({watched.at.door, *ill});
     }
   }

@@ -24,8 +24,11 @@ constexpr Duration failure_remembered_for = 5min;
 // The members in order of zone and address, beginning with `self`. Empty if that is no member.
 std::vector<const Backend*> ring_from(const SignedSet& set, Ipv4 self) {
   std::vector<std::tuple<std::string, uint32_t, const Backend*>> sorted;
+  const Ipv4 node = set.node_of(self);
   for (const Backend& one : set.set.backends) {
-    if (one.is_member()) sorted.emplace_back(set.terms_of(one.id).zone, one.address.value, &one);
+    // A node's members die together.
+    const bool is_elsewhere = one.address == self || set.node_of(one.address) != node;
+    if (one.is_member() && is_elsewhere) sorted.emplace_back(set.terms_of(one.id).zone, one.address.value, &one);
   }
   std::ranges::sort(sorted);
   std::vector<const Backend*> ring(sorted.size());
@@ -128,10 +131,10 @@ bool ListSender::is_heir(Ipv4 gate) const {
 // three zones that is one in each of the others. An heir is kept while it answers, since a new one needs a whole copy.
 void ListSender::choose_heirs(const SignedSet& set, Instant now) {
   choose_at_ = now + choice_interval;
-  const Backend* self = set.set.find(tables_.self);
+  const Backend* self = set.set.find(channel_.address());
   if (self == nullptr || !self->is_member()) return;
   id_ = self->id;
-  drain_date_ = member_key(default_name, tables_.self).in(set.copy->records).drain.date;
+  drain_date_ = member_key(default_name, channel_.address()).in(set.copy->records).drain.date;
   absl::erase_if(failed_at_, [&](const auto& one) { return now - one.second > failure_remembered_for; });
   wants_newer_set_ = false;
   choose_parts(set);
@@ -152,7 +155,7 @@ void ListSender::choose_heirs(const SignedSet& set, Instant now) {
       const Backend* best = copy.heir ? set.set.find(copy.heir) : nullptr;
       if (best != nullptr && !best->is_member()) best = nullptr;
       if (best != nullptr && drawbacks(best) == none) continue;
-      if (ring.empty()) ring = ring_from(set, tables_.self);
+      if (ring.empty()) ring = ring_from(set, channel_.address());
       best = best_in(ring, ((rank + 1) * ring.size() + 1) / 3, best, std::bind_front(&ListSender::is_heir, this),
                      drawbacks);
       wants_newer_set_ = wants_newer_set_ || copy.heir || best == nullptr;
@@ -231,7 +234,7 @@ void ListSender::tick(const SharedSet& set, Duration elapsed, Instant now) {
   is_busy_ = connections_.is_busy() || placed_ < places_.size();
   if (!set || !set->copy) return;
   // Balancers relay nothing for a backend that has left, not even its resets. So it falls silent, and its heirs act.
-  const Backend* self = set->set.find(tables_.self);
+  const Backend* self = set->set.find(channel_.address());
   is_mute_ = (self == nullptr || !self->is_member()) && (is_mute_ || host_.reply_ways().has_relays());
   if (is_mute_) return;
   const bool is_empty = connections_.open_count() == 0;

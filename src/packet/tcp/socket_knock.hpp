@@ -9,11 +9,14 @@ namespace hover {
 
 // The whole datagram. Its numbers are little-endian. A gate of an earlier release ignores it.
 struct SocketKnock {
+  static constexpr uint32_t addressee_at = 2;
   static constexpr uint32_t pass_at = 8;
+  static constexpr uint16_t of_host = 64;
+  static constexpr uint16_t of_endpoint = 0x8000;
 
   uint8_t format = control_format;
   uint8_t type = Knock::type;
-  uint16_t size = sizeof(SocketKnock);
+  uint16_t addressee = of_host;  // Or `of_endpoint`, with that backend's id.
   uint16_t client_port = 0;
   uint16_t service_port = 0;
   uint64_t pass = 0;
@@ -33,7 +36,7 @@ struct SocketKnock {
   [[nodiscard]] HOVER_INLINE Passes passes(const FlowKey& key, Ipv4 balancer, Ipv4 gate) const {
     SipHash hash(key);
     hash.add(uint64_t{balancer.value} << 32 | gate.value);
-    hash.add(serial);
+    hash.add(serial ^ (is_for_endpoint() ? addressee : 0));
     hash.add(service.head);
     hash.add(service.tail);
     hash.add(client.head);
@@ -43,7 +46,10 @@ struct SocketKnock {
     return {both << 32 | static_cast<uint32_t>(~both), both >> 32 << 32 | ~both >> 32};
   }
 
-  [[nodiscard]] HOVER_INLINE bool is_one() const { return type == Knock::type && size == sizeof(SocketKnock); }
+  [[nodiscard]] HOVER_INLINE bool is_one() const {
+    return type == Knock::type && (addressee == of_host || is_for_endpoint());
+  }
+  [[nodiscard]] HOVER_INLINE bool is_for_endpoint() const { return addressee >= of_endpoint; }
 };
 static_assert(sizeof(SocketKnock) == 64);
 

@@ -15,14 +15,15 @@ struct LocalAddresses {
 
 // The next process takes it over.
 extern "C" {
-[[gnu::section(".maps")]] LocalAddresses hover_locals_1;  // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] Own<LocalAddresses> hover_locals_1;  // NOLINT(misc-definitions-in-headers)
 }
 
 namespace hover {
 
 HOVER_INLINE const Served* find_served(const Address& address, uint16_t port) {
   const uint64_t key = local_key(address, port);
-  return call<const Served*>(BPF_FUNC_map_lookup_elem, &hover_locals_1, &key);
+  void* map = own(&hover_locals_1);
+  return map != nullptr ? call<const Served*>(BPF_FUNC_map_lookup_elem, map, &key) : nullptr;
 }
 
 HOVER_INLINE bool is_local(const Address& address) { return find_served(address, 0) != nullptr; }

@@ -44,8 +44,6 @@ HOVER_INLINE Address read_flow(const sock* socket, Flow& flow) {
 }
 
 HOVER_INLINE void note_closing(const sock* socket) {
-  const net* host = HOVER_FIELD(reinterpret_cast<const sock_common*>(socket)->skc_net.net);
-  if (HOVER_FIELD(host->net_cookie) != own_namespace) return;
   const auto* tables = find_tables();
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   if (tables == nullptr || tables->is_abandoned() || tcp == nullptr) return;
@@ -66,6 +64,17 @@ HOVER_INLINE void note_closing(const sock* socket) {
     list_as_living(hash, call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, tcp, 0ULL, 0ULL));
 }
 
+HOVER_INLINE void note_if_ours(const sock* socket) {
+  const net* host = HOVER_FIELD(reinterpret_cast<const sock_common*>(socket)->skc_net.net);
+#ifdef HOVER_ENDPOINTS
+  if (enter_slot(HOVER_FIELD(host->net_cookie)) != Entry::entered) return;
+  note_closing(socket);
+  leave_slot();
+#else
+  if (HOVER_FIELD(host->net_cookie) == own_namespace) note_closing(socket);
+#endif
+}
+
 }  // namespace
 }  // namespace hover
 
@@ -75,6 +84,6 @@ extern "C" [[gnu::section("tp_btf/inet_sock_set_state")]] int hover_gate_shut(co
   const auto* change = reinterpret_cast<const hover::StateChange*>(arguments);
   const bool was_connected =
       change->from != BPF_TCP_CLOSE && change->from != BPF_TCP_LISTEN && change->from != BPF_TCP_SYN_RECV;
-  if (change->to == BPF_TCP_CLOSE && was_connected) hover::note_closing(change->socket);
+  if (change->to == BPF_TCP_CLOSE && was_connected) hover::note_if_ours(change->socket);
   return 0;
 }

@@ -33,6 +33,7 @@ struct netns_ipv4 {
   uint8_t sysctl_tcp_syncookies, sysctl_tcp_timestamps, sysctl_tcp_window_scaling, sysctl_tcp_sack, sysctl_tcp_retries2;
 };
 struct net {
+  uint64_t net_cookie;
   netns_ipv4 ipv4;
   netns_packet packet;
   netns_nf nf;

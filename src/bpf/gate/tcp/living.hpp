@@ -34,8 +34,8 @@ struct SocketSplices {
 
 // The next process takes these over.
 extern "C" {
-[[gnu::section(".maps")]] SocketSplices hover_splices_1;  // NOLINT(misc-definitions-in-headers)
-[[gnu::section(".maps")]] LivingSplices hover_living_1;   // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] SocketSplices hover_splices_1;      // NOLINT(misc-definitions-in-headers)
+[[gnu::section(".maps")]] Own<LivingSplices> hover_living_1;  // NOLINT(misc-definitions-in-headers)
 }
 
 // By the flow's hash.
@@ -56,12 +56,14 @@ extern "C" {
 namespace hover {
 
 HOVER_INLINE Splice* find_living(const FlowHash& hash) {
-  return call<Splice*>(BPF_FUNC_map_lookup_elem, &hover_living_1, &hash.bits);
+  void* list = own(&hover_living_1);
+  return list != nullptr ? call<Splice*>(BPF_FUNC_map_lookup_elem, list, &hash.bits) : nullptr;
 }
 
 // Returns whether it was listed.
 HOVER_INLINE bool strike_off(const FlowHash& hash) {
-  return call<long>(BPF_FUNC_map_delete_elem, &hover_living_1, &hash.bits) == 0;
+  void* list = own(&hover_living_1);
+  return list != nullptr && call<long>(BPF_FUNC_map_delete_elem, list, &hash.bits) == 0;
 }
 
 HOVER_INLINE void note_unplaced(const FlowHash& hash) {
@@ -84,8 +86,9 @@ HOVER_INLINE bool end_life(const FlowHash& hash) {
 HOVER_INLINE void list_as_living(const FlowHash& hash, const Splice* splice) {
   Splice entry{};
   if (splice != nullptr) __builtin_memcpy(static_cast<void*>(&entry), splice, sizeof entry);
-  if (const Splice* listed = find_living(hash); listed == nullptr || listed->host_isn != entry.host_isn)
-    call<long>(BPF_FUNC_map_update_elem, &hover_living_1, &hash.bits, &entry, uint64_t{BPF_ANY});
+  if (const Splice* listed = find_living(hash); listed != nullptr && listed->host_isn == entry.host_isn) return;
+  if (void* list = own(&hover_living_1))
+    call<long>(BPF_FUNC_map_update_elem, list, &hash.bits, &entry, uint64_t{BPF_ANY});
 }
 
 // Call it after listing a socket without its lock. Another core may have aborted it, and struck it off, just before.

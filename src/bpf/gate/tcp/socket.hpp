@@ -272,8 +272,7 @@ HOVER_INLINE bool has_waiting_sender(__sk_buff* buffer, uint32_t isn) {
          HOVER_FIELD(reinterpret_cast<const sock_common*>(request)->skc_node.pprev) != nullptr;
 }
 
-// The flow's socket, or else its listener, or null. Release it.
-HOVER_INLINE bpf_sock* find_socket(__sk_buff* buffer, const Address& service, const Flow& flow) {
+HOVER_INLINE bpf_sock* look_up_socket(__sk_buff* buffer, const Address& service, const Flow& flow) {
   const uint64_t ports = __builtin_bswap32(flow.client_port << 16 | flow.service_port);
   const uint64_t this_namespace = BPF_F_CURRENT_NETNS;
   if (flow.client.is_ipv4()) {
@@ -282,6 +281,20 @@ HOVER_INLINE bpf_sock* find_socket(__sk_buff* buffer, const Address& service, co
   }
   const uint64_t tuple[] = {flow.client.head, flow.client.tail, service.head, service.tail, ports};
   return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv6, this_namespace, 0ULL);
+}
+
+// The flow's socket, or else its listener, or null. Release it.
+HOVER_INLINE bpf_sock* find_socket(__sk_buff* buffer, const Address& service, const Flow& flow) {
+  bpf_sock* socket = look_up_socket(buffer, service, flow);
+#ifdef HOVER_ENDPOINTS
+  // Only the listener is at the target port. Its sockets have the service's, as the client sees it.
+  if (socket != nullptr && socket->state != BPF_TCP_LISTEN) return socket;
+  if (const auto target = static_cast<uint16_t>(hover_target_of(flow.service_port)); target != 0) {
+    if (socket != nullptr) call<long>(BPF_FUNC_sk_release, socket);
+    return look_up_socket(buffer, service, {flow.client, 0, target});
+  }
+#endif
+  return socket;
 }
 
 // `socket` is what find_socket() gave.

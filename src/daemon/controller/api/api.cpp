@@ -14,6 +14,7 @@
 #include "daemon/controller/page.hpp"
 #include "fleet/base/ports.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/set/endpoint_names.hpp"
 
 namespace hover {
 namespace {
@@ -257,11 +258,12 @@ void Api::trace(std::map<std::string, std::string> query, const SharedServices& 
   loop_.ask([=](Controller& controller, Ticket ticket, Instant time) { (controller.*inquire)(ticket, flows, time); },
             [this, respond, describe](const Controller& controller, Controller::Answer found, Instant time) {
               if (const auto* failed = std::get_if<Outcome>(&found.result)) return respond(refusal(failed->effect));
-              render(respond, [describe, reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
-                               set = controller.set(), unix_s = controller.unix_ms(time) / 1000,
-                               knows_time = controller.knows_time(time), unreached = controller.unreached_gates(time)] {
-                return describe(reports, set, unix_s, knows_time, unreached);
-              });
+              render(respond, controller.set(),
+                     [describe, reports = std::get<std::vector<FlowReport>>(std::move(found.result)),
+                      set = controller.set(), unix_s = controller.unix_ms(time) / 1000,
+                      knows_time = controller.knows_time(time), unreached = controller.unreached_gates(time)] {
+                       return describe(reports, set, unix_s, knows_time, unreached);
+                     });
             });
 }
 
@@ -272,6 +274,10 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
   change.only_service = token->service;
   change.expires = request.expires;
   change.sent_after = request.sent_after;
+  std::vector<Endpoint> named;  // The set lacks those of a dry run or a refusal.
+  for (const Target& target : change.targets) {
+    if (target.endpoint) named.push_back(*target.endpoint);
+  }
   const auto describe = [op = change.op, dry_run = change.dry_run](const Outcome& outcome,
                                                                    const std::vector<Ipv4>& silent) {
     if (outcome.effect.ruling != Ruling::done) return refusal(outcome.effect);
@@ -285,9 +291,14 @@ void Api::commit(Change change, const HttpRequest& request, const Respond& respo
   // Its patience runs from now, however long the controller's thread takes to get to it.
   loop_.ask([asked = std::move(change), arrived = now()](Controller& controller, Ticket ticket,
                                                          Instant) { controller.submit(ticket, asked, arrived); },
-            [this, respond, describe](const Controller& controller, Controller::Answer done, Instant time) {
-              render(respond, [describe, outcome = std::get<Outcome>(std::move(done.result)),
-                               silent = controller.silent_balancers(time)] { return describe(outcome, silent); });
+            [this, respond, describe, named](const Controller& controller, Controller::Answer done, Instant time) {
+              render(respond, controller.set(),
+                     [describe, named, outcome = std::get<Outcome>(std::move(done.result)),
+                      silent = controller.silent_balancers(time)] {
+                       HttpResponse response = describe(outcome, silent);
+                       response.body = name_endpoints(std::move(response.body), nullptr, named);
+                       return response;
+                     });
             });
 }
 
@@ -295,19 +306,24 @@ void Api::read(const Respond& respond, Copy copy) {
   loop_.ask(
       [](Controller& controller, Ticket ticket, Instant time) { controller.read(ticket, time); },
       [this, respond, copy = std::move(copy)](const Controller& controller, Controller::Answer done, Instant time) {
-        render(respond, copy(controller, std::get<Outcome>(done.result).effect.ruling != Ruling::done, time));
+        render(respond, controller.set(),
+               copy(controller, std::get<Outcome>(done.result).effect.ruling != Ruling::done, time));
       });
 }
 
-void Api::render(const Respond& respond, Render render) {
-  boost::asio::post(respond.is_urgent ? urgent_writers_ : writers_, [respond, render = std::move(render)] {
-    if (now() > respond.awaited_until) return;  // The server has given up, and this would only hold up the next.
-    try {
-      respond(render());
-    } catch (const std::exception& error) {
-      respond(error_response(500, error.what()));
-    }
-  });
+void Api::render(const Respond& respond, SharedSet set, Render render) {
+  boost::asio::post(respond.is_urgent ? urgent_writers_ : writers_,
+                    [respond, set = std::move(set), render = std::move(render)] {
+                      if (now() > respond.awaited_until)
+                        return;  // The server has given up, and this would only hold up the next.
+                      try {
+                        HttpResponse response = render();
+                        response.body = name_endpoints(std::move(response.body), set.get());
+                        respond(std::move(response));
+                      } catch (const std::exception& error) {
+                        respond(error_response(500, error.what()));
+                      }
+                    });
 }
 
 }  // namespace hover

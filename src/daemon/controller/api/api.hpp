@@ -69,7 +69,7 @@ class Api {
              const Respond& respond);
   void commit(Change change, const HttpRequest& request, const Respond& respond);
   void read(const Respond& respond, Copy copy);
-  void render(const Respond& respond, Render render);
+  void render(const Respond& respond, SharedSet set, Render render);  // `set` names the endpoints.
 
   Options options_;
   ControllerLoop& loop_;

@@ -8,6 +8,7 @@
 
 #include "control/health/door_watch.hpp"
 #include "control/health/service_view.hpp"
+#include "daemon/controller/api/api_endpoints.hpp"
 #include "fleet/base/text.hpp"
 
 namespace hover {
@@ -87,30 +88,32 @@ json::object backend_json(const BackendView& view) {
   };
   const GateStatus status = view.status.value_or(GateStatus{});
   const auto seconds_left = std::chrono::ceil<std::chrono::seconds>(view.drain_left.value_or(Duration{})).count();
-  return {{"address", to_string(view.backend.address)},
-          {"id", index_of(view.backend.id)},
-          {"state", to_string(view.backend.state)},
-          {"weight", view.backend.weight},
-          {"pool", view.terms.pool},
-          {"zone", text_json(view.terms.zone)},
-          {"max_connections", known_if(view.terms.max_connections != 0, view.terms.max_connections)},
-          {"health", to_string(view.health)},
-          {"serving", view.serving},
-          {"spare", view.is_spare},
-          {"not_served", list_of(view.ailments, ailment_json)},
-          {"why", text_json(describe(view.ailments))},
-          {"release", text_json(view.release)},
-          {"connections", known_if(view.status.has_value(), status.connections)},
-          {"full", status.is_full},
-          {"relays_replies", status.relays_replies},
-          {"load", known_if(status.load != 0, status.reported_load())},
-          {"handshakes", known_if(view.status.has_value(), status.handshakes)},
-          {"opened", known_if(view.status.has_value(), status.opened)},
-          {"drain_left_s", known_if(view.drain_left.has_value(), seconds_left)},
-          {"deadline_s", known_if(view.backend.drain != 0, view.deadline / 1s)},
-          {"spread_s", known_if(view.backend.drain != 0, view.terms.spread_s)},
-          {"held", view.is_held},
-          {"drained", view.drained}};
+  json::object object{{"address", to_string(view.backend.address)},
+                      {"id", index_of(view.backend.id)},
+                      {"state", to_string(view.backend.state)},
+                      {"weight", view.backend.weight},
+                      {"pool", view.terms.pool},
+                      {"zone", text_json(view.terms.zone)},
+                      {"max_connections", known_if(view.terms.max_connections != 0, view.terms.max_connections)},
+                      {"health", to_string(view.health)},
+                      {"serving", view.serving},
+                      {"spare", view.is_spare},
+                      {"not_served", list_of(view.ailments, ailment_json)},
+                      {"why", text_json(describe(view.ailments))},
+                      {"release", text_json(view.release)},
+                      {"connections", known_if(view.status.has_value(), status.connections)},
+                      {"full", status.is_full},
+                      {"relays_replies", status.relays_replies},
+                      {"load", known_if(status.load != 0, status.reported_load())},
+                      {"handshakes", known_if(view.status.has_value(), status.handshakes)},
+                      {"opened", known_if(view.status.has_value(), status.opened)},
+                      {"drain_left_s", known_if(view.drain_left.has_value(), seconds_left)},
+                      {"deadline_s", known_if(view.backend.drain != 0, view.deadline / 1s)},
+                      {"spread_s", known_if(view.backend.drain != 0, view.terms.spread_s)},
+                      {"held", view.is_held},
+                      {"drained", view.drained}};
+  add_endpoint_json(object, view.backend.address, view.endpoint.get());
+  return object;
 }
 
 json::object node_json(const NodeView& node) {
@@ -250,7 +253,10 @@ json::object set_json(const FleetView& view, bool stale) {
 }
 
 json::array backends_json(std::vector<BackendView> backends) {
-  std::ranges::sort(backends, {}, [](const BackendView& view) { return view.backend.address.value; });
+  std::ranges::sort(backends, {}, [](const BackendView& view) {
+    return view.endpoint ? std::pair(view.endpoint->node.value, std::string_view(view.endpoint->name))
+                         : std::pair(view.backend.address.value, std::string_view());
+  });
   return list_of(backends, backend_json);
 }
 

@@ -10,6 +10,7 @@
 #include "control/changes/block_edit.hpp"
 #include "control/commits/archive.hpp"
 #include "daemon/config.hpp"
+#include "daemon/controller/api/api_endpoints.hpp"
 #include "daemon/controller/api/api_fields.hpp"
 #include "daemon/controller/api/api_services.hpp"
 #include "fleet/base/text.hpp"
@@ -125,16 +126,18 @@ Target parse_target(const json::value& value, Op op, const FleetConfig& fleet) {
   if (takes_weight(op)) names.emplace_back("weight");
   if (op == Op::apply) names.emplace_back("state");
   if (op == Op::add || op == Op::apply) names.insert(names.end(), {"zone", "max_connections", "pool"});
+  if (op == Op::add || op == Op::apply) names.insert(names.end(), endpoint_fields.begin(), endpoint_fields.end());
   allow_only(entry, names);
 
-  const Ipv4 address = node_address(boost::trim_copy(text_in(entry, "address")));
-  if (op == Op::add || op == Op::apply) check_newcomer(address, fleet);
-  return {.address = address,
+  const Endpoint named = endpoint_in(entry);
+  if (op == Op::add || op == Op::apply) check_newcomer(named.node, fleet);
+  return {.address = named.member(),
           .weight = weight_in(entry),
           .state = state_in(entry),
           .zone = zone_in(entry),
           .max_connections = number_in(entry, "max_connections", 0, MemberTerms::largest_cap),
-          .pool = pool_in(entry)};
+          .pool = pool_in(entry),
+          .endpoint = named.name.empty() ? std::nullopt : std::optional(named)};
 }
 
 std::vector<Target> targets_in(const json::object& object, Op op, const FleetConfig& fleet) {
@@ -153,7 +156,8 @@ std::vector<Target> targets_in(const json::object& object, Op op, const FleetCon
       const auto [place, fresh] = places.emplace(target.address, targets.size());
       if (fresh) targets.push_back(target);
       if (targets[place->second] != target) {
-        throw Error("{} is listed twice, differently; keep one", target.address);
+        throw Error("{} is listed twice, differently; keep one",
+                    to_string(target.endpoint.value_or(Endpoint{target.address})));
       }
     } catch (const Error& error) {
       throw Error("backends[{}]: {}", index, error.what());
@@ -348,9 +352,11 @@ std::vector<Ipv4> parse_addresses(const std::string& list) {
   boost::split(parts, list, boost::is_any_of(","));
   std::vector<Ipv4> addresses;
   for (const std::string& part : parts) {
-    const std::optional<Ipv4> address = parse_ipv4(boost::trim_copy(part));
-    if (!address) throw Error("address: must be IPv4 addresses with commas between them");
-    addresses.push_back(*address);
+    const std::string text = boost::trim_copy(part);
+    const size_t slash = text.find('/');
+    const std::optional<Ipv4> node = parse_ipv4(text.substr(0, slash));
+    if (!node) throw Error("address: must be IPv4 addresses or endpoints, with commas between them");
+    addresses.push_back(slash == std::string::npos ? *node : alias_of(*node, text.substr(slash + 1)));
   }
   std::ranges::sort(addresses, std::less{});
   return addresses;

@@ -80,9 +80,10 @@ void Api::top(HttpRequest& request, const Respond& respond) {
     for (const BackendView& one : view.backends) {
       if (one.status && one.health != GateHealth::silent) (*connections)[one.backend.address] = one.status->connections;
     }
-    controller.traffic().survey(all_balancers(view), [=, this](const std::shared_ptr<const FleetTraffic>& traffic) {
-      render(respond, [=] { return answer(top_json(*traffic, *connections, limit)); });
-    });
+    controller.traffic().survey(all_balancers(view),
+                                [=, this, set = view.set](const std::shared_ptr<const FleetTraffic>& traffic) {
+                                  render(respond, set, [=] { return answer(top_json(*traffic, *connections, limit)); });
+                                });
   });
 }
 
@@ -97,7 +98,7 @@ void Api::capture(HttpRequest& request, const Respond& respond) {
       return respond(error_response(503, "this controller hears no balancer"));
     for (const BackendView& one : view.backends) nodes.push_back(one.backend.address);
     try {
-      render(respond,
+      render(respond, view.set,
              [progress = controller.traffic().capture(asked, nodes, time)] { return answer(capture_json(progress)); });
       if (!asked.received) spdlog::info("{} captures the packets of {}", who, asked.flow.client);
     } catch (const Error& error) {

@@ -3,6 +3,8 @@
 #include <bit>
 #include <mutex>
 
+#include <linux/bpf.h>
+#include "daemon/gate/containers/endpoint_programs.hpp"
 #include "embedded/closings_bpf.hpp"
 #include "embedded/gate_bpf.hpp"
 #include "gate/placement/held_addresses.hpp"
@@ -12,7 +14,7 @@ namespace hover {
 namespace {
 
 constexpr const char* look_program = "hover_gate_look";
-constexpr const char* tables_map = "hover_tables_2";
+constexpr const char* tables_map = GatePrograms::tables_map;
 constexpr const char* room_map = "hover_waiting_1";
 constexpr const char* services_map = "hover_serves_1";
 constexpr const char* overflow_map = "hover_pushed_1";
@@ -35,11 +37,6 @@ std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char
 Fd find_or_make_notes(std::span<const uint32_t> earlier) {
   std::optional<LoadedMap> map = find_map(earlier, notes_map);
   return map ? std::move(map->fd) : make_mapped_value(sizeof(GateNotes), notes_map);
-}
-
-void set_layout(BpfObject& object, const GateLayout& layout) {
-  const GateConstants constants{layout.rows};
-  object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
 }
 
 void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32_t> earlier) {
@@ -67,12 +64,14 @@ void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32
     if (const auto map = find_map(earlier, name)) object.reuse(name, *map);
   }
   if (const auto locals = find_map(earlier, GatePrograms::locals_map)) object.reuse(GatePrograms::locals_map, *locals);
+  object.set_value_size(GatePrograms::doors_map, sizeof(SideDoors));
+  if (const auto doors = find_map(earlier, GatePrograms::doors_map)) object.reuse(GatePrograms::doors_map, *doors);
   object.set_value_size("local_map", sizeof(GateLocal));
   object.set_value_size("tap_map", sizeof(Tap));
   object.set_value_size("desk_map", desk_size);
   object.set_value_size("counts_map", sizeof(GateCounts));
   if (!earlier.empty()) object.keep_only(look_program);
-  set_layout(object, layout);
+  GatePrograms::set_layout(object, layout);
 }
 
 std::shared_future<BpfObject> load_the_rest(const BpfObject& first, const GateLayout& layout) {
@@ -80,7 +79,7 @@ std::shared_future<BpfObject> load_the_rest(const BpfObject& first, const GateLa
     return load_object(embedded::gate_bpf(), [&](BpfObject& object) {
       object.share_maps_of(first);
       object.leave_out(look_program);
-      set_layout(object, layout);
+      GatePrograms::set_layout(object, layout);
     });
   });
 }
@@ -88,26 +87,55 @@ std::shared_future<BpfObject> load_the_rest(const BpfObject& first, const GateLa
 }  // namespace
 
 GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earlier)
-    : layout_(GateLayout::for_connections(connections)),
-      first_(load_object(embedded::gate_bpf(), [&](BpfObject& object) { prepare_first(object, layout_, earlier); })),
-      rest_(earlier.empty() ? std::shared_future<BpfObject>() : load_the_rest(first_, layout_)),
-      tables_(first_.map_fd(tables_map), layout_.size()),
-      room_(first_.map_fd(room_map), RetryQueue::size_for(layout_.rows)),
-      services_(first_.map_fd(services_map), sizeof(ServiceTable)),
-      overflow_(first_.map_fd(overflow_map), Overflow::size_for(layout_.rows)),
-      ways_(first_.map_fd(ways_map), sizeof(ReplyWays)),
-      local_(first_.map_fd("local_map"), sizeof(GateLocal)),
-      tap_(first_.map_fd("tap_map"), sizeof(Tap)),
-      notes_map_(find_or_make_notes(earlier)),
-      notes_(notes_map_.get(), sizeof(GateNotes)),
-      look_(first_.program_fd(look_program)),
-      ring_(first_.map_fd(notices_map),
+    : GatePrograms(nullptr, GateLayout::for_connections(connections), earlier) {}
+
+GatePrograms::GatePrograms(const Slot& slot) : GatePrograms(&slot, slot.programs().layout(), {}) {}
+
+GatePrograms::GatePrograms(const Slot* slot, GateLayout layout, std::span<const uint32_t> earlier)
+    : slot_(slot),
+      layout_(layout),
+      first_(slot != nullptr
+                 ? std::nullopt
+                 : std::optional(load_object(embedded::gate_bpf(),
+                                             [&](BpfObject& object) { prepare_first(object, layout_, earlier); }))),
+      rest_(earlier.empty() ? std::shared_future<BpfObject>() : load_the_rest(*first_, layout_)),
+      tables_(map_fd(tables_map), layout_.size()),
+      room_(map_fd(room_map), RetryQueue::size_for(layout_.rows)),
+      services_(map_fd(services_map), sizeof(ServiceTable)),
+      overflow_(map_fd(overflow_map), Overflow::size_for(layout_.rows)),
+      ways_(map_fd(ways_map), sizeof(ReplyWays)),
+      local_(map_fd("local_map"), sizeof(GateLocal)),
+      tap_(map_fd("tap_map"), sizeof(Tap)),
+      notes_map_(slot != nullptr ? Fd() : find_or_make_notes(earlier)),
+      notes_(slot != nullptr ? map_fd(notes_map) : notes_map_.get(), sizeof(GateNotes)),
+      look_((first_ ? *first_ : object()).program_fd(look_program)),
+      ring_(map_fd(notices_map),
             [this](ByteView record) { std::memcpy(&notices_.emplace_back(), record.data(), sizeof(Notice)); }) {
   if (const auto map = find_map(earlier, keepsake_map)) keepsake_ = bytes_left_in(*map);
-  if (earlier.empty()) notes().is_newcomer = true;
+  if (slot != nullptr ? !slot->is_inherited() : earlier.empty()) notes().is_newcomer = true;
 }
 
-void GatePrograms::leave_notes() const { leave_with_program(object().program_fd(in), notes_map_); }
+std::map<std::string, MapShape> GatePrograms::shapes_for(GateLayout layout) {
+  BpfObject unloaded(embedded::gate_bpf());
+  prepare_first(unloaded, layout, {});
+  std::map<std::string, MapShape> shapes = unloaded.shapes();
+  shapes[notes_map] = {BPF_MAP_TYPE_ARRAY, sizeof(uint32_t), sizeof(GateNotes), 1, BPF_F_MMAPABLE};
+  return shapes;
+}
+
+void GatePrograms::set_layout(BpfObject& object, const GateLayout& layout) {
+  const GateConstants constants{layout.rows};
+  object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
+}
+
+int GatePrograms::map_fd(const char* map) const { return first_ ? first_->map_fd(map) : slot_->map_fd(map); }
+
+const BpfObject& GatePrograms::object() const {
+  if (!first_) return slot_->programs().object();
+  return rest_.valid() ? rest_.get() : *first_;
+}
+
+void GatePrograms::leave_notes() const { leave_with_program(object().program_fd(in), notes_map_.get()); }
 
 void GatePrograms::leave_keepsake(ByteView bytes) const {
   leave_with_program(object().program_fd(in), keepsake_map, bytes);
@@ -158,7 +186,7 @@ Fd GatePrograms::hear_closings() const {
   const auto prepare = [&](BpfObject& closings) {
     for (const char* map : {tables_map, notices_map, services_map, living_map, splices_map, "hover_shifts_1",
                             "resets_map", "unplaced_map"})
-      closings.reuse(map, first_.map_fd(map));
+      closings.reuse(map, map_fd(map));
     const uint64_t own_namespace = namespace_id();
     closings.set_constants({reinterpret_cast<const uint8_t*>(&own_namespace), sizeof own_namespace});
   };
@@ -173,6 +201,6 @@ std::vector<Notice> GatePrograms::take_notices() {
   return std::exchange(notices_, {});
 }
 
-GateCounts GatePrograms::counts() const { return sum_per_cpu<GateCounts>(first_.map_fd("counts_map")); }
+GateCounts GatePrograms::counts() const { return sum_per_cpu<GateCounts>(map_fd("counts_map")); }
 
 }  // namespace hover

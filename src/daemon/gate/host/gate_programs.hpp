@@ -13,6 +13,8 @@
 
 namespace hover {
 
+class Slot;
+
 // The gate's BPF programs, loaded but attached nowhere, and their maps.
 //
 // The verifier takes most of a start. So while an earlier gate's programs are carrying the packets, only the one behind
@@ -27,12 +29,22 @@ class GatePrograms {
   static constexpr const char* call = "hover_gate_call";
   static constexpr const char* side = "hover_gate_side";
   static constexpr const char* box = "hover_gate_box";
+  static constexpr const char* door = "hover_gate_door";
+  static constexpr const char* tables_map = "hover_tables_2";
+  static constexpr const char* doors_map = "hover_doors_1";
   static constexpr const char* locals_map = "hover_locals_1";
   static constexpr const char* living_map = "hover_living_1";
 
   // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
   GatePrograms(uint32_t connections, std::span<const uint32_t> earlier);
+  // An endpoint's, which are loaded already. The slot must outlive this.
+  explicit GatePrograms(const Slot& slot);
 
+  // Of every map, by name.
+  [[nodiscard]] static std::map<std::string, MapShape> shapes_for(GateLayout layout);
+  static void set_layout(BpfObject& object, const GateLayout& layout);
+
+  [[nodiscard]] int map_fd(const char* map) const;
   [[nodiscard]] GateView view() const {
     return {reinterpret_cast<GateTables*>(tables_.bytes().data()), layout_,
             reinterpret_cast<RetryQueue*>(room_.bytes().data()),
@@ -43,13 +55,13 @@ class GatePrograms {
   [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
   [[nodiscard]] Tap& tap() const { return *reinterpret_cast<Tap*>(tap_.bytes().data()); }
   [[nodiscard]] GateNotes& notes() const { return *reinterpret_cast<GateNotes*>(notes_.bytes().data()); }
-  [[nodiscard]] int living_fd() const { return first_.map_fd(living_map); }
-  [[nodiscard]] int locals_fd() const { return first_.map_fd(locals_map); }
+  [[nodiscard]] int living_fd() const { return map_fd(living_map); }
+  [[nodiscard]] int locals_fd() const { return map_fd(locals_map); }
   [[nodiscard]] bool is_loading() const;
   // See is_abandoned(). Call it once an earlier release's filters are replaced, since they may undo it.
   void tend() const { view().tables->is_tended.set(1); }
   // Waits for as long as is_loading(), and throws Error if the kernel has refused a program.
-  [[nodiscard]] const BpfObject& object() const { return rest_.valid() ? rest_.get() : first_; }
+  [[nodiscard]] const BpfObject& object() const;
 
   // The devices by which clients' packets come in, since a server may bind its sockets to one. Any thread may call it.
   void look_through(std::vector<unsigned> devices);
@@ -68,8 +80,11 @@ class GatePrograms {
   void leave_notes() const;
 
  private:
+  GatePrograms(const Slot* slot, GateLayout layout, std::span<const uint32_t> earlier);
+
+  const Slot* slot_;  // Null for the host's.
   GateLayout layout_;
-  BpfObject first_;
+  std::optional<BpfObject> first_;
   std::shared_future<BpfObject> rest_;
   Mapping tables_;
   Mapping room_;

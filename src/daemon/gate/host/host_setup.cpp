@@ -112,7 +112,7 @@ HostSetup::Plan HostSetup::plan() const {
   }
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
   if (gate.tables->service.has_port(UINT16_MAX) || gate.services->has_last_port) plan.ipv6_capture = Capture::own;
-  plan.far_doors = far_doors_;
+  if (!options_.in_container) plan.far_doors = far_doors_;
   const auto is_given_up = [&](const FarDoor& door) { return std::ranges::count(plan.addresses, door.address) == 0; };
   if (plan.far_doors) std::erase_if(*plan.far_doors, is_given_up);
   plan.missed_at = missed_at_;
@@ -160,7 +160,7 @@ HostSetup::Outcome HostSetup::set_up() {
     size_device();
     std::ignore = take_stray_replies();
     diverter_.tend(devices);
-    attempt(lesser, [&] { carry_own_calls(devices); });
+    if (!options_.in_container) attempt(lesser, [&] { carry_own_calls(devices); });
     if (shares_host) attempt(lesser, [&] { hear_own_balancer(devices); });
     if (plan_.ipv4) attempt(faults.ipv4, [&] { unfilter_unnumbered(devices); });
     route_services(calls, faults, lesser);

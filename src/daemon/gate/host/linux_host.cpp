@@ -40,7 +40,8 @@ void LinuxHost::send_to_client(const Address& service, const Flow& flow, const B
 // On one host the handshake is over before connect() returns. If it fails, the probes say why.
 // A call from the service's own address stays on the host.
 void LinuxHost::knock(const Address& service, uint16_t port) {
-  std::ignore = call_and_hang_up(service, port, 0s, service);
+  const uint16_t target = programs_.local().target_ports.of(port);
+  std::ignore = call_and_hang_up(service, target != 0 ? target : port, 0s, service);
 }
 
 void LinuxHost::probe(const Address& service, const Flow& flow, uint32_t index) {

@@ -12,14 +12,10 @@ constexpr Duration retry_interval = 1s;
 
 }  // namespace
 
-ReadyTarget DrainHook::parse(const std::string& url) {
-  if (!url.starts_with("http://"))
-    throw Error("--on-drain: \"{:.80}\" is not a URL such as http://127.0.0.1:8080/drain", url);
-  return ReadyTarget::parse(url, "--on-drain");
-}
-
-DrainHook::DrainHook(ReadyTarget target, Ipv4 backend)
-    : target_(std::move(target)), backend_(backend), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+DrainHook::DrainHook(ReadyTarget target, std::string backend)
+    : target_(std::move(target)),
+      backend_(std::move(backend)),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
 void DrainHook::follow(const std::optional<ConfirmedDrain>& drain) {
   const std::scoped_lock lock(mutex_);

@@ -13,10 +13,7 @@ namespace hover {
 // ends connections, so each try needs a quorum's fresh word.
 class DrainHook {
  public:
-  // Throws Error unless the text is an http URL with an IP address.
-  [[nodiscard]] static ReadyTarget parse(const std::string& url);
-
-  DrainHook(ReadyTarget target, Ipv4 backend);
+  DrainHook(ReadyTarget target, std::string backend);
 
   // Call it at each turn, before the gate says that it has taken a change.
   void follow(const std::optional<ConfirmedDrain>& drain);
@@ -28,7 +25,7 @@ class DrainHook {
   void post(const ConfirmedDrain& drain);
 
   ReadyTarget target_;
-  Ipv4 backend_;
+  std::string backend_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::optional<ConfirmedDrain> drain_;

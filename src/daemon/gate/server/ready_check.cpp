@@ -1,12 +1,10 @@
 #include "daemon/gate/server/ready_check.hpp"
 
-#include <boost/url/parse.hpp>
 #include <charconv>
 
 #include "daemon/alarm.hpp"
 #include "fleet/base/text.hpp"
 #include "os/fd.hpp"
-#include "os/net/routing.hpp"
 #include "os/sockets/tcp_call.hpp"
 
 namespace hover {
@@ -18,34 +16,6 @@ constexpr Duration timeout = 500ms;
 constexpr int failures_until_out = 2;
 
 }  // namespace
-
-ReadyTarget ReadyTarget::parse(const std::string& url, std::string_view option) {
-  const auto parsed = boost::urls::parse_uri(url);
-  const bool is_http = parsed && parsed->scheme() == "http";
-  // No fragment is ever sent, and Boost 1.81 reads past the end of an empty query that one follows.
-  // It also takes whatever follows an IPv6 address, such as a port with no colon, for a path.
-  if (!parsed || (!is_http && parsed->scheme() != "tcp") || parsed->has_userinfo() || parsed->has_fragment() ||
-      !(parsed->encoded_path().empty() || parsed->encoded_path().starts_with('/'))) {
-    throw Error("{}: \"{:.80}\" is not a URL such as http://127.0.0.1:8080/ready or tcp://127.0.0.1:9000", option, url);
-  }
-  const std::string host = parsed->host_address();
-  const auto address = parse_address(host == "localhost" ? "127.0.0.1" : host);
-  if (!address)
-    throw Error("{}: \"{:.80}\" is not an IP address; a name would make health depend on DNS", option, host);
-  const uint16_t port = parsed->has_port() || !is_http ? parsed->port_number() : 80;
-  if (port == 0) throw Error("{}: {:.80} needs a port from 1 to 65535", option, url);
-
-  const std::string root = parsed->encoded_path().empty() ? "/" : "";
-  return {is_http, *address, port, {.target = root + std::string(parsed->encoded_target())}};
-}
-
-Address ReadyTarget::source() const { return std::ranges::count(host_addresses(), address) != 0 ? address : Address{}; }
-
-HttpClient ReadyTarget::client() const {
-  HttpClient client(to_string(address), port);
-  if (const Address from = source()) client.call_from(to_string(from));
-  return client;
-}
 
 double load_in(std::string_view body) {
   constexpr std::string_view prefix = "load=";

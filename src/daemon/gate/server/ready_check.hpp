@@ -3,25 +3,9 @@
 #include <atomic>
 #include <thread>
 
-#include "os/http/http.hpp"
-#include "packet/address.hpp"
+#include "daemon/ready_target.hpp"
 
 namespace hover {
-
-// Where a server says whether it is ready: http://ADDRESS[:PORT][/PATH], or tcp://ADDRESS:PORT.
-struct ReadyTarget {
-  bool is_http = false;
-  Address address;
-  uint16_t port = 0;
-  HttpRequest request;
-
-  // Throws Error if the text is anything else, naming the option that gave it.
-  [[nodiscard]] static ReadyTarget parse(const std::string& url, std::string_view option = "--ready-check");
-
-  // One of the host's addresses is called from itself. If it is a service's, the call could otherwise go to the fleet.
-  [[nodiscard]] Address source() const;
-  [[nodiscard]] HttpClient client() const;
-};
 
 // The load that a server reports as the whole body of its answer, such as "load=0.73", from 10^-15 to 10^15.
 // Zero for any other body.
