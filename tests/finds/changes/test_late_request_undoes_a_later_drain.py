@@ -10,7 +10,7 @@ import time
 
 import pytest
 
-from control_plane import HOVER, backend, founded  # noqa: F401
+from control_plane import backend, founded  # noqa: F401
 from stream_kit import TRIGGER
 
 
