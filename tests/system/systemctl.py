@@ -92,5 +92,7 @@ if __name__ == "__main__":
             start(name)
         case ["kill", "-s", which, name]:
             send(name, signal.Signals["SIG" + which])
+        case ["--quiet", "is-active", *names]:
+            sys.exit(0 if any(Path(f"/run/{name}.main").exists() for name in names) else 3)
         case _:
             sys.exit(f"systemctl {sys.argv[1:]} is not imitated")

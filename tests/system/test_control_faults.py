@@ -193,38 +193,6 @@ def take_port(address, port):
         return socket.create_server((address, port))
 
 
-def test_chain_is_read_from_a_database_that_came_as_a_snapshot(unfinished):
-    """The last disk's log begins after most of the changes, and its database has many pages and deleted records."""
-    plane = unfinished
-    addresses = [backend(number) for number in range(4000)]
-    for weight in range(1, 40):
-        plane.change("add", addresses, weight=weight)
-    node = plane.leader()
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(partial(fill_log, plane, node), [1200] * 8))
-    plane.kill(2)
-    plane.change_disk(2, "empty")
-    plane.start(2)
-    plane.wait_for_voters()
-    assert list((plane.disk(2) / "etcd/data/member/snap").glob("*.snap"))
-    plane.change("add", [backend(4000)], nodes=[2], weight=39)
-    log = plane.read("/v1/log?limit=10000")["log"]
-
-    plane.kill(0, 1, 2)
-    for node in (0, 1):
-        plane.change_disk(node, "empty")
-    plane.start(0, 1, 2)
-    assert_all_hold(plane, [*addresses, backend(4000)])
-    assert plane.read("/v1/log?limit=10000")["log"] == log
-
-
-def fill_log(plane, node, entries):
-    """Each entry deletes a key that does not exist."""
-    with closing(plane.connect_to_etcd(node)) as link:
-        for _ in range(entries):
-            plane.ask(node, "/v3/kv/deleterange", {"key": "AA=="}, token="", connection=link)
-
-
 @pytest.fixture
 def old(tmp_path):
     return last_program(tmp_path)

@@ -91,6 +91,16 @@ def test_a_drain_without_a_deadline_of_its_own_keeps_the_one_that_it_began_under
         assert [each["deadline_s"] for each in plane.members().values() if each["state"] == "draining"] == [600]
 
 
+def test_a_database_that_came_as_a_snapshot_opens_whole_from_the_last_disk(tmp_path):
+    """Its log begins after most of the changes, and its database has many pages and deleted records."""
+    with ControlPlane(tmp_path) as plane:
+        put_state_folder(plane, "0.6.1/large", 2)
+        plane.start(0, 1, 2)
+        assert {address: each["weight"] for address, each in plane.members().items()} == {
+            backend(number): 39 for number in range(4001)}
+        assert [entry["op"] for entry in plane.read("/v1/log?limit=10000")["log"]][:41] == ["restore"] + 40 * ["add"]
+
+
 @pytest.mark.parametrize("old_disks", [(0, 1, 2), (0,)])
 def test_disks_in_format_1_that_come_back_lose_no_later_change(tmp_path, old_disks):
     with ControlPlane(tmp_path) as plane:

@@ -183,6 +183,7 @@ def test_the_package_refuses_a_node_that_runs_in_format_1(site, fleet):
     for role, file in ("balancer", "backend-set"), ("gate", "standing"), ("controller", "copy"):
         host, path = NODES[role][0], f"/var/lib/windhover-{role}/{file}"
         site.sh(host, f"rm {path}" if role == "controller" else f"cp {GOLDEN}/0.5.0/{file} {path}")
+        site.sh(host, "mkdir -p /run/systemd/system")  # As on a host that systemd has booted.
         said = site.sh(host, f"dpkg --install {fleet.new}/windhover_*.deb 2>&1 || echo REFUSED; hover --version")
         assert "REFUSED" in said and "hover upgrade finish" in said and said.split()[-1] == LAST, said
 
