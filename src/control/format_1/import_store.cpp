@@ -57,15 +57,15 @@ uint64_t switched_at(const BackendSet& set, bool is_noted, std::span<const LogEn
   return date > 1 ? date : set.settings.stamps ? 0 : 1;
 }
 
-}  // namespace
-
-bool is_format_1(ByteView whole) {
-  uint32_t format = 0;
-  Reader(whole).read(format);
-  return format == Record::open_format || format == Record::closed_format;
+// 0.4.0 skipped no counters after a recovery, so a backup of what it had lost could pass for later than its own requests.
+void skip_missed_counters(Dates& dates, std::span<const LogEntry> log) {
+  Footing footing;
+  for (const LogEntry& entry : log) footing = footing_after(footing, entry);
+  if (footing.own_since == 1 || footing.own_since >= counters_missed) return;
+  for (auto& [subject, date] : dates) date += date > footing.own_since ? counters_missed : 0;
 }
 
-Commit import_commit(ByteView whole) {
+Commit import_record(ByteView whole, bool is_the_store) {
   const Record record = read_record(whole);
   if (!record.whole) throw Error("data: is not a whole backup; take an intact one");
   BackendSet set{record.epoch, record.counter, record.settings};
@@ -77,6 +77,7 @@ Commit import_commit(ByteView whole) {
   Dates dates = dates_in(set);
   const uint64_t switched = switched_at(set, dates.contains(subject::stamps), record.log);
   if (switched > date_of(dates, subject::stamps)) dates[subject::stamps] = switched;
+  if (is_the_store) skip_missed_counters(dates, record.log);
   const Records records = import_set(set, dates, crashed);
 
   Commit commit{record.epoch, record.counter, {records.rows()}};
@@ -85,8 +86,18 @@ Commit import_commit(ByteView whole) {
   return commit;
 }
 
+}  // namespace
+
+bool is_format_1(ByteView whole) {
+  uint32_t format = 0;
+  Reader(whole).read(format);
+  return format == Record::open_format || format == Record::closed_format;
+}
+
+Commit import_commit(ByteView whole) { return import_record(whole, false); }
+
 Bytes import_store(ByteView whole) {
-  Commit commit = import_commit(whole);
+  Commit commit = import_record(whole, true);
   ++commit.counter;
   for (LogEntry& entry : commit.log) {
     if (entry.op == Op::upgrade) entry.counter = commit.counter;
