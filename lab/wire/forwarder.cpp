@@ -10,6 +10,7 @@
 #include "fleet/base/ports.hpp"
 #include "lab/check/marks.hpp"
 #include "lab/fleet/steady_time.hpp"
+#include "lab/wire/upgrade/first_greeting.hpp"
 #include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
 #include "packet/hash.hpp"
@@ -158,9 +159,10 @@ void Forwarder::hear_greetings() {
   for (size_t count = batch_size; count == batch_size;) {
     count = received_.receive(control_socket_);
     for (size_t i = 0; i < count; ++i) {
-      const auto received = peek(received_.bytes(i));
-      const auto* greeting = received ? part_of(received->message, &Status::greeting) : nullptr;
-      if (greeting != nullptr && greeting->role == Role::balancer) {
+      std::optional<Greeting> greeting = untagged_greeting(received_.bytes(i));
+      const auto received = greeting ? std::nullopt : peek(received_.bytes(i));
+      if (const auto* status = received ? std::get_if<Status>(&received->message) : nullptr) greeting = status->greeting;
+      if (greeting && greeting->role == Role::balancer) {
         neighbours_.heard(received_.source(i).value, greeting->ready);
       }
     }
