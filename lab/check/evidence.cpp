@@ -48,7 +48,7 @@ RunEvidence RunEvidence::read(const Folder& folder) {
       std::tie(evidence.calls, evidence.stalls, evidence.comebacks, evidence.syns, evidence.syn_acks, evidence.resets,
                evidence.moves, evidence.losses, evidence.lookups, evidence.server_events, evidence.deliveries,
                evidence.moved_wait_bins, evidence.wait_bins, evidence.wait_tallies, evidence.ecmp_changes,
-               evidence.tallies, evidence.table_uses, evidence.hindrances, evidence.loads));
+               evidence.tallies, evidence.table_uses, evidence.hindrances, evidence.loads, evidence.cpu_uses));
   for (const auto& loading : loads) loading.wait();
   for (auto& loading : loads) loading.get();
   return evidence;

@@ -64,6 +64,7 @@ struct RunEvidence {
   std::vector<TableUse> table_uses;
   std::vector<Hindrance> hindrances;
   std::vector<MachineLoad> loads;
+  std::vector<CpuUse> cpu_uses;
 };
 
 // A client's call, joined with the handshake that the router saw.

@@ -13,25 +13,25 @@ namespace json = boost::json;
 
 struct Measure {
   std::string_view name;
-  double SavedState::* of;
+  double Resources::* of;
   int decimals;
 };
 
-constexpr std::array<Measure, 5> measures{{{"resident_mb", &SavedState::resident_mb, 1},
-                                           {"descriptors", &SavedState::descriptors, 0},
-                                           {"bpf_maps", &SavedState::bpf_maps, 0},
-                                           {"bpf_entries", &SavedState::bpf_entries, 0},
-                                           {"bpf_mb", &SavedState::bpf_mb, 1}}};
+constexpr std::array<Measure, 5> measures{{{"resident_mb", &Resources::resident_mb, 1},
+                                           {"descriptors", &Resources::descriptors, 0},
+                                           {"bpf_maps", &Resources::bpf_maps, 0},
+                                           {"bpf_entries", &Resources::bpf_entries, 0},
+                                           {"bpf_mb", &Resources::bpf_mb, 1}}};
 
 }  // namespace
 
 GrowthByProgram measure_growth(std::vector<Footprint> footprints) {
   std::ranges::sort(footprints, {}, &Footprint::scenario_s);
   GrowthByProgram programs;
-  std::map<std::tuple<std::string, int, int>, std::pair<SavedState, SavedState>> lives;  // First and last.
+  std::map<std::tuple<std::string, int, int>, std::pair<Resources, Resources>> lives;  // First and last.
   for (const Footprint& footprint : footprints) {
     const std::string program = footprint.program.data();
-    const SavedState& now = footprint.saved_state;
+    const Resources& now = footprint.held;
     lives.try_emplace({program, footprint.machine, footprint.pid}, now, now).first->second.second = now;
     Growth::Sample& sample = programs[program].samples[footprint.scenario_s];
     ++sample.processes;
@@ -41,7 +41,7 @@ GrowthByProgram measure_growth(std::vector<Footprint> footprints) {
     }
   }
   for (const auto& [process, life] : lives) {
-    SavedState& gained = programs[std::get<std::string>(process)].most_gained;
+    Resources& gained = programs[std::get<std::string>(process)].most_gained;
     for (const Measure& measure : measures) {
       gained.*measure.of = std::max(gained.*measure.of, life.second.*measure.of - life.first.*measure.of);
     }
@@ -74,9 +74,9 @@ std::string to_text(const GrowthByProgram& programs) {
   std::string text =
       fmt::format("  {:22}the mean process at the start, half way and at the end (most that one gained)\n", "growth");
   for (const auto& [program, growth] : programs) {
-    const SavedState& first = growth.samples.begin()->second.mean;
-    const SavedState& middle = std::next(growth.samples.begin(), std::ssize(growth.samples) / 2)->second.mean;
-    const SavedState& last = growth.samples.rbegin()->second.mean;
+    const Resources& first = growth.samples.begin()->second.mean;
+    const Resources& middle = std::next(growth.samples.begin(), std::ssize(growth.samples) / 2)->second.mean;
+    const Resources& last = growth.samples.rbegin()->second.mean;
     std::vector<std::string> parts;
     for (const auto& [name, of, decimals] : measures) {
       if (first.*of == 0 && last.*of == 0) continue;

@@ -14,13 +14,13 @@ namespace hover::lab {
 struct Growth {
   struct Sample {
     int processes = 0;
-    SavedState mean;
-    SavedState most;
+    Resources mean;
+    Resources most;
   };
 
   std::map<double, Sample> samples;  // By the scenario's time.
   // The most that any one process gained from its own first sample to its last. Restarts would hide it in the mean.
-  SavedState most_gained;
+  Resources most_gained;
 };
 
 using GrowthByProgram = std::map<std::string, Growth>;

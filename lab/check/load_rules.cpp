@@ -50,13 +50,26 @@ void judge_paced_drains(const Run& run, Report& report) {
         drains[&drain].closes.push_back(lost);
     }
   }
+  // All drains share one exchange, since each costs a round trip between the machines.
+  struct Close {
+    size_t drain;
+    Micros at;
+  };
+  std::vector<const Drain*> paced;
+  std::vector<int64_t*> held;
+  std::vector<Close> closes;
   for (const auto& [address, backend] : run.history.backends) {
     for (const Drain& drain : backend.drains) {
       if (drain.paced_from >= drain.deadline) continue;
-      Progress& progress = drains[&drain];
-      run.panel.add_up({&progress.held});
-      report.closed_ahead_of_pace += ahead_of_pace(drain, progress.held, run.panel.collect(progress.closes));
+      for (const Micros time : std::exchange(drains[&drain].closes, {})) closes.push_back({paced.size(), time});
+      paced.push_back(&drain);
+      held.push_back(&drains[&drain].held);
     }
+  }
+  run.panel.add_up(held);
+  for (const Close& close : run.panel.collect(closes)) drains[paced.at(close.drain)].closes.push_back(close.at);
+  for (const Drain* drain : paced) {
+    report.closed_ahead_of_pace += ahead_of_pace(*drain, drains[drain].held, drains[drain].closes);
   }
 }
 
@@ -66,9 +79,8 @@ void measure_reconnects(const Run& run, Report& report) {
   for (const Call& call : run.evidence.calls.all()) {
     if (call.ending == Ending::reset && call.ended_at() < run.history.finished) times.push_back(call.ended_at());
   }
-  times = run.panel.collect(times);
+  times = run.panel.collect_sorted(std::move(times));
   if (times.empty()) return;
-  std::ranges::sort(times);
   for (auto first = times.begin(), last = first; last != times.end(); ++last) {
     while (*last - *first >= one_second) ++first;
     report.reconnects_per_s.peak = std::max<int64_t>(report.reconnects_per_s.peak, last - first + 1);

@@ -33,6 +33,9 @@ class Panel {
     return unpack<Value>(from_first(pack(values)));
   }
 
+  // As collect(), in order. Times that lie close together take a byte or two each.
+  [[nodiscard]] std::vector<int64_t> collect_sorted(std::vector<int64_t> times);
+
   // Replaces each count by its sum over the machines.
   void add_up(const std::vector<int64_t*>& counts);
 

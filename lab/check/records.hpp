@@ -123,7 +123,19 @@ struct MachineLoad {
   float stolen;
 };
 
-struct SavedState {
+// Seconds of CPU that went to one use between two times. A use is a program's name, or one of `core_states`.
+struct CpuUse {
+  static constexpr std::string_view record_name = "cpu";
+  Micros from;
+  Micros to;
+  std::array<char, 16> use;  // Ended by a zero.
+  uint32_t machine;
+  float seconds;
+};
+// These add up to the machine's cores. "sending" is the kernel's interrupts, in which packets and BPF programs run.
+inline constexpr std::array<std::string_view, 5> core_states = {"computing", "sending", "on_disk", "stolen", "idle"};
+
+struct Resources {
   double resident_mb = 0;
   double descriptors = 0;
   double bpf_maps = 0;
@@ -138,7 +150,7 @@ struct Footprint {
   std::array<char, 16> program;  // Ended by a zero.
   int32_t machine;
   int32_t pid;
-  SavedState saved_state;
+  Resources held;
 };
 
 // ---- Written by the observer of what balancers send ----

@@ -1,6 +1,6 @@
 #include "lab/check/report.hpp"
 
-#include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/json.hpp>
 #include <cmath>
@@ -79,6 +79,7 @@ std::string text_of(const json::value& value) {
 }  // namespace
 
 int Report::exit_code() const {
+  if (!lost_machines.empty()) return 2;
   if (!broken_promises.empty()) return 1;
   return shortfalls.empty() ? 0 : 2;
 }
@@ -96,6 +97,8 @@ std::string to_json(const Report& report) {
   object["services"] = std::move(services);
   object["growth"] = to_json(report.growth);
   object["lab_itself"] = report.lab_itself.to_json();
+  object["phases"] = to_json(report.phases);
+  object["lost_machines"] = json::value_from(report.lost_machines);
   object["broken_promises"] = json::value_from(report.broken_promises);
   object["shortfalls"] = json::value_from(report.shortfalls);
   object["examples"] = json::value_from(report.examples);
@@ -108,10 +111,15 @@ std::string to_text(const Report& report) {
     const std::string value = text_of(row.value());
     if (!value.empty()) text += fmt::format("  {:22}{}\n", row.key_c_str(), value);
   }
-  text += to_text(report.growth) + report.lab_itself.to_text();
+  text += to_text(report.growth) + report.lab_itself.to_text() + to_text(report.phases);
   for (const std::string& line : report.examples) text += fmt::format("  for example, {}\n", line);
   for (const std::string& line : report.shortfalls) text += fmt::format("NOT REACHED: {}\n", line);
   for (const std::string& line : report.broken_promises) text += fmt::format("FAILED: {}\n", line);
+  if (!report.lost_machines.empty()) {
+    text +=
+        fmt::format("NO VERDICT: machine {} was lost with its records, so these figures may blame the fleet for it\n",
+                    fmt::join(report.lost_machines, ", "));
+  }
   if (report.ok()) text += "OK: every promise held\n";
   return text;
 }

@@ -7,6 +7,7 @@
 
 #include "lab/check/growth.hpp"
 #include "lab/check/panel.hpp"
+#include "lab/check/phases.hpp"
 #include "lab/check/records.hpp"
 #include "lab/check/strain.hpp"
 #include "lab/fleet/layout.hpp"
@@ -82,13 +83,15 @@ struct Report {
   std::map<std::string, double> costs;             // Not the checker's: CPU and memory that the runner measured.
   GrowthByProgram growth;
   Strain lab_itself;
+  std::vector<Phase> phases;
 
+  std::vector<int> lost_machines;            // Their records are missing, so there is no verdict.
   std::vector<std::string> broken_promises;  // One line for each row that failed.
   std::vector<std::string> shortfalls;       // One line for each load that the lab did not reach.
   std::vector<std::string> examples;         // The first few offenders of each kind, to start looking from.
 
-  [[nodiscard]] bool ok() const { return broken_promises.empty() && shortfalls.empty(); }
-  // 0 if every row holds, 1 if a promise broke, and otherwise 2.
+  [[nodiscard]] bool ok() const { return lost_machines.empty() && broken_promises.empty() && shortfalls.empty(); }
+  // 0 if every row holds, 1 if a promise is known to have broken, and otherwise 2.
   [[nodiscard]] int exit_code() const;
 };
 

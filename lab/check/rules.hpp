@@ -75,6 +75,9 @@ void measure_reconnects(const Run& run, Report& report);
 [[nodiscard]] const Rebalance* rebalance_behind(const JoinedConnection& connection, Micros lost, const Run& run);
 void judge_rebalances(const Run& run, Report& report);
 
+// phase_rules.cpp
+void measure_phases(const Run& run, Report& report);
+
 // share_rule.cpp
 void judge_shares(const Run& run, Report& report);
 

@@ -61,13 +61,13 @@ class DuePerWeight {
   // After the last stint has been added. The time lies in one of them.
   void add_connection(Micros time) { ++std::prev(epochs_.upper_bound(time))->second.connections; }
 
-  // After the last connection has been added.
-  void sum_up(Panel& panel) {
-    std::vector<int64_t*> counts;
-    counts.reserve(epochs_.size());
+  // After the last connection has been added. Each is to be summed over the machines.
+  void list_counts(std::vector<int64_t*>& counts) {
     for (auto& [from, epoch] : epochs_) counts.push_back(&epoch.connections);
-    panel.add_up(counts);
+  }
 
+  // Once they have been.
+  void sum_up() {
     int64_t weight = 0;
     double due = 0;
     for (auto& [from, epoch] : epochs_) {
@@ -130,7 +130,10 @@ Accounts settle_accounts(const Run& run) {
     }
   }
 
-  for (auto& [service, due] : by_service) due.sum_up(run.panel);
+  std::vector<int64_t*> counts;
+  for (auto& [service, due] : by_service) due.list_counts(counts);
+  run.panel.add_up(counts);
+  for (auto& [service, due] : by_service) due.sum_up();
   for (const auto& [address, of_backend] : accounted) {
     const DuePerWeight& due = by_service[run.service_at(address)];
     for (const Stint& stint : of_backend) accounts[stint.weight][address].due += stint.weight * due.during(stint.span);

@@ -21,18 +21,25 @@ std::vector<WaitBin> WaitHistogram::bins() const {
   return used;
 }
 
+uint64_t WaitHistogram::total() const {
+  uint64_t messages = 0;
+  for (const WaitBin& bin : bins_) messages += bin.messages;
+  return messages;
+}
+
+Micros WaitHistogram::quantile(uint64_t per_mille) const {
+  const uint64_t all = total();
+  uint64_t seen = 0;
+  for (const WaitBin& bin : bins_) {
+    seen += bin.messages;
+    if (seen * 1000 >= all * per_mille) return bin.added;
+  }
+  return 0;
+}
+
 WaitSummary WaitHistogram::summary() const {
-  uint64_t total = 0;
-  for (const WaitBin& bin : bins_) total += bin.messages;
-  const auto quantile_ms = [&](uint64_t per_mille) {
-    uint64_t seen = 0;
-    for (const WaitBin& bin : bins_) {
-      seen += bin.messages;
-      if (seen * 1000 >= total * per_mille) return static_cast<double>(bin.added) / one_millisecond;
-    }
-    return 0.0;
-  };
-  return {total, quantile_ms(500), quantile_ms(990), quantile_ms(999), quantile_ms(1000)};
+  const auto ms = [&](uint64_t per_mille) { return static_cast<double>(quantile(per_mille)) / one_millisecond; };
+  return {total(), ms(500), ms(990), ms(999), ms(1000)};
 }
 
 }  // namespace hover::lab

@@ -14,9 +14,12 @@ class WaitHistogram {
 
   // The bins that hold something, shortest first.
   [[nodiscard]] std::vector<WaitBin> bins() const;
+  [[nodiscard]] Micros quantile(uint64_t per_mille) const;
   [[nodiscard]] WaitSummary summary() const;
 
  private:
+  [[nodiscard]] uint64_t total() const;
+
   std::vector<WaitBin> bins_;
 };
 

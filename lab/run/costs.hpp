@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "fleet/base/time.hpp"
+#include "lab/check/record_file.hpp"
 #include "lab/fleet/machine_link.hpp"
+#include "lab/run/proc_files.hpp"
 
 namespace hover::lab {
 
@@ -14,12 +16,14 @@ namespace hover::lab {
 class CostMeter {
  public:
   // Counts from now. `link` is null on a lone machine.
-  explicit CostMeter(const MachineLink* link);
+  CostMeter(const Folder& folder, int machine, const MachineLink* link);
 
-  // A process is charged only up to the last sample that saw it.
+  // A process is charged only up to the last sample that saw it. Each sample is also recorded.
   void sample();
+  // Leaves all that has been sampled out of the figures.
+  void restart();
   // Writes this machine's figures among the records, with any `others`.
-  void save(const Folder& folder, int machine, std::map<std::string, double> others) const;
+  void save(std::map<std::string, double> others) const;
 
  private:
   struct Process {
@@ -31,7 +35,7 @@ class CostMeter {
   // What the whole machine has used since it started.
   struct Totals {
     Instant at{};
-    double busy_s = 0;
+    CpuTime cpu;
     double tunnel_bytes = 0;
     double tunnel_packets = 0;
     double tunnel_datagrams = 0;
@@ -39,12 +43,18 @@ class CostMeter {
 
   [[nodiscard]] Totals read_totals() const;
 
+  void record(const Totals& before, const std::map<std::string, double>& programs);
+
+  const Folder& folder_;
+  int machine_;
+  LabClock clock_{folder_};
+  RecordWriter<CpuUse> uses_{folder_.records()};
   const MachineLink* link_;
   std::map<int, Process> processes_;
   std::map<std::string, double> cpu_s_;
   std::map<std::string, double> most_mb_;
-  Totals first_ = read_totals();
-  Totals last_ = first_;
+  Totals first_;
+  Totals last_;
 };
 
 // The figures of all machines. Those named "most_..." are the largest of any; the others are sums.

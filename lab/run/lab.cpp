@@ -7,7 +7,6 @@
 #include "lab/check/marks.hpp"
 #include "lab/fleet/disks.hpp"
 #include "lab/fleet/tasks.hpp"
-#include "lab/run/transfer.hpp"
 #include "lab/wire/ecmp.hpp"
 
 namespace hover::lab {
@@ -58,7 +57,8 @@ void Lab::start(const Sandbox& sandbox, const LabOptions& options) {
   if (plan.machine == 0) programs.init(scenario.fleet);
   build_network(sandbox, options);
   machines.emplace(plan, folder, operator_space(), facts);
-  Transfers(plan, operator_space(), plan.machines - 1).spread(folder.fleet());
+  transfers.emplace(plan, operator_space()).spread(folder.fleet());
+  if (!transfers->lost().empty()) throw Error("machine {} was lost before the run", *transfers->lost().begin());
   api.emplace(folder, operator_space(), facts, scenario.fleet);
 
   hosts.start(local(NodeKind::control));

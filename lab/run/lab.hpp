@@ -13,6 +13,7 @@
 #include "lab/fleet/sandbox.hpp"
 #include "lab/run/machines.hpp"
 #include "lab/run/options.hpp"
+#include "lab/run/transfer.hpp"
 
 namespace hover::lab {
 
@@ -49,6 +50,7 @@ class Lab {
   Hosts hosts;
   LinkFaults links;
   std::optional<Machines> machines;
+  std::optional<Transfers> transfers;
   std::optional<Operator> api;
   std::map<std::pair<int, bool>, NetNamespace> client_spaces;  // By router, and whether they have timestamps.
   std::deque<RoleProcess> wire;                                // Routers and the observer.

@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <thread>
 
 #include "lab/fleet/tasks.hpp"
@@ -20,6 +21,15 @@ constexpr Duration meeting_patience = 5min;
 constexpr Duration notice_time = 1s;    // For all to hear that a stage is reached.
 constexpr int samples_per_window = 20;  // The quickest round trip of each window sets the clock.
 constexpr Duration largest_nudge = 1ms;
+// By Stage.
+constexpr std::array stage_tasks = {"",
+                                    "start",
+                                    "start its backends",
+                                    "see the balancers",
+                                    "open its connections",
+                                    "end its final check",
+                                    "have its changes acknowledged",
+                                    "see its drains end"};
 
 }  // namespace
 
@@ -76,11 +86,13 @@ void Machines::lead() {
 
 void Machines::review_peers() {
   Stage common = own_;
+  std::vector<int> late;
+  lost_.clear();
   for (int machine = 1; machine < plan_.machines; ++machine) {
     Peer& peer = peers_[static_cast<std::size_t>(machine)];
     const Duration silence = clock_.now() - peer.heard;
     const bool expendable = machine < plan_.balancer_machines && common_ >= Stage::open;
-    if (!expendable && silence > (common_ < Stage::met ? meeting_patience : lost_after)) {
+    if (common_ < Stage::open && silence > (common_ < Stage::met ? meeting_patience : lost_after)) {
       throw Error("machine {} has been silent for {} s. See what it printed", machine, silence / 1s);
     }
     if (expendable && peer.silent != (silence > silent_after)) {
@@ -89,7 +101,17 @@ void Machines::review_peers() {
       facts_.note({peer.heard, peer.silent ? FactKind::killed : FactKind::started, balancer, address_of(balancer)});
       fmt::print(stderr, "machine {} {}\n", machine, peer.silent ? "has gone silent" : "is back");
     }
-    if (!is_lost(machine)) common = std::min(common, peer.stage);
+    if (is_lost(machine)) {
+      lost_.push_back(machine);
+      continue;
+    }
+    common = std::min(common, peer.stage);
+    if (peer.stage < own_) late.push_back(machine);
+  }
+  if (late.empty()) waiting_since_ = steady_now();
+  if (steady_now() - waiting_since_ >= notable_wait) {
+    tell_of_wait(late, stage_tasks.at(static_cast<std::size_t>(own_)));
+    waiting_since_ = steady_now();
   }
   if (common > common_) {
     common_ = common;
@@ -99,7 +121,7 @@ void Machines::review_peers() {
 
 bool Machines::is_lost(int machine) const {
   const Peer& peer = peers_[static_cast<std::size_t>(machine)];
-  return peer.silent && clock_.now() - peer.heard > lost_after;
+  return common_ >= Stage::open && clock_.now() - peer.heard > lost_after;
 }
 
 void Machines::follow() {
@@ -144,11 +166,7 @@ void Machines::adjust_clock(const Beacon& answer) {
 
 std::vector<int> Machines::lost() {
   const std::scoped_lock lock(mutex_);
-  std::vector<int> machines;
-  for (int machine = 1; machine < plan_.machines; ++machine) {
-    if (is_lost(machine)) machines.push_back(machine);
-  }
-  return machines;
+  return lost_;
 }
 
 Duration Machines::clock_error() {

@@ -25,7 +25,7 @@ class Machines {
   // Returns a moment soon after the last machine got there, the same on all.
   LabTime reach(Stage stage);
 
-  // A machine that holds only a balancer may be lost in mid-run, which counts as that balancer's crash.
+  // On the first machine, those that it has gone on without. If one held only a balancer, that counts as its crash.
   [[nodiscard]] std::vector<int> lost();
   // The most by which this machine's lab clock was seen to differ from the first machine's.
   [[nodiscard]] Duration clock_error();
@@ -53,7 +53,9 @@ class Machines {
   Stage own_ = Stage::none;
   Stage common_ = Stage::none;
   LabTime common_at_{};
-  std::vector<Peer> peers_;  // Kept by the first machine.
+  std::vector<Peer> peers_;  // This and the next two are kept by the first machine.
+  std::vector<int> lost_;
+  Instant waiting_since_ = steady_now();
 
   int samples_ = 0;
   Duration best_round_trip_ = Duration::max();

@@ -53,7 +53,8 @@ CpuTime read_cpu_time() {
   std::string line;
   std::getline(std::ifstream("/proc/stat"), line);
   const std::vector<double> cpu = numbers_after(line, 'u');  // user, nice, system, idle, iowait, irq, softirq, steal
-  return {ticks_to_s(cpu.at(0) + cpu.at(1) + cpu.at(2) + cpu.at(5) + cpu.at(6)), ticks_to_s(cpu.at(7))};
+  return {ticks_to_s(cpu.at(0) + cpu.at(1) + cpu.at(2) + cpu.at(5) + cpu.at(6)), ticks_to_s(cpu.at(7)),
+          ticks_to_s(cpu.at(5) + cpu.at(6)), ticks_to_s(cpu.at(4)), ticks_to_s(cpu.at(3))};
 }
 
 }  // namespace hover::lab

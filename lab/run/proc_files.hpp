@@ -26,7 +26,10 @@ namespace hover::lab {
 // What all the machine's cores have done since it started.
 struct CpuTime {
   double busy_s = 0;
-  double stolen_s = 0;  // A virtual machine wanted to run, and its host ran something else.
+  double stolen_s = 0;      // A virtual machine wanted to run, and its host ran something else.
+  double interrupts_s = 0;  // Part of `busy_s`.
+  double disk_s = 0;
+  double idle_s = 0;
 };
 [[nodiscard]] CpuTime read_cpu_time();
 

@@ -37,6 +37,8 @@ class Run {
 
  private:
   void meter_strain(const std::stop_token& stop);
+  // Samples until it is stopped, and once more then.
+  [[nodiscard]] std::jthread meter_costs();
   void play();
   void take_footprints();
   void show_progress();
@@ -47,7 +49,7 @@ class Run {
 
   Lab& lab_;
   Director director_;
-  std::atomic<bool> playing_ = true;
+  CostMeter costs_{lab_.folder, lab_.plan.machine, lab_.link()};
   std::map<std::string, double> figures_;
 };
 
@@ -57,14 +59,24 @@ Report Run::play_and_judge() {
   if (lab_.plan.machine == 0)
     lab_.say(fmt::format("the fleet serves; opening {} connections", lab_.scenario.traffic.connections));
   std::jthread metering([this](const std::stop_token& stop) { meter_strain(stop); });
-  lab_.begin();
+  {
+    const std::jthread sampling = meter_costs();
+    lab_.begin();
+  }
   figures_["most_open_s"] = to_seconds(steady_now() - serving);
   play();
+  const Instant played = steady_now();
   final_check();
   metering = {};
+  const Instant checked = steady_now();
   restore_control_plane();
   list_backends();
-  return judge();
+  const Instant listed = steady_now();
+  Report report = judge();
+  report.costs = {{"final_check_s", to_seconds(checked - played)},
+                  {"settling_s", to_seconds(listed - checked)},
+                  {"verdict_s", to_seconds(steady_now() - listed)}};
+  return report;
 }
 
 void Run::meter_strain(const std::stop_token& stop) try {
@@ -77,14 +89,21 @@ void Run::meter_strain(const std::stop_token& stop) try {
   Sandbox::fail(error);
 }
 
-void Run::play() {
-  const bool small = lab_.local(NodeKind::backend).size() < 500;
-  auto metering = std::async(std::launch::async, [&] {
-    CostMeter meter(lab_.link());
-    while (!await(small ? 1s : 5s, [&] { return !playing_; })) meter.sample();
-    meter.sample();
-    return meter;
+std::jthread Run::meter_costs() {
+  return std::jthread([this](const std::stop_token& stop) {
+    const Duration every = lab_.local(NodeKind::backend).size() < 500 ? 1s : 5s;
+    try {
+      while (!await(every, [&] { return stop.stop_requested(); })) costs_.sample();
+      costs_.sample();
+    } catch (const std::exception& error) {
+      Sandbox::fail(error);
+    }
   });
+}
+
+void Run::play() {
+  costs_.restart();
+  std::jthread sampling = meter_costs();
   auto footprints = std::async(std::launch::async, [this] { take_footprints(); });
   in_background([this] {
     for (;; std::this_thread::sleep_for(250ms)) lab_.look_for_crashes();
@@ -95,7 +114,7 @@ void Run::play() {
   } catch (const std::exception& error) {
     Sandbox::fail(error);
   }
-  playing_ = false;
+  sampling.request_stop();
   if (lab_.plan.machine == 0) lab_.facts.note({.kind = FactKind::finish});
   lab_.links.lift_cuts();
   director_.wake(NodeKind::backend);
@@ -103,7 +122,8 @@ void Run::play() {
   lab_.tell("finish");
   if (lab_.plan.machines > 1) figures_["most_clock_error_ms"] = to_seconds(lab_.machines->clock_error()) * 1000;
   figures_["crashes"] = static_cast<double>(lab_.crashes().size());
-  metering.get().save(lab_.folder, lab_.plan.machine, figures_);
+  sampling.join();
+  costs_.save(figures_);
   footprints.get();
 }
 
@@ -189,8 +209,8 @@ Report Run::judge() {
     for (RoleProcess& role : *roles) role.dismiss();
     for (RoleProcess& role : *roles) role.await_exit();
   }
-  const int senders = lab_.plan.machines - 1 - static_cast<int>(lab_.machines->lost().size());
-  Transfers transfers(lab_.plan, lab_.operator_space(), senders);
+  Transfers& transfers = *lab_.transfers;
+  transfers.watch(lab_.machines->lost());
   const fs::path records = lab_.folder.records();
   transfers.gather(records, is_history_file);
   transfers.spread(records, is_history_file);
@@ -202,12 +222,13 @@ Report Run::judge() {
     transfers.deal(lab_.folder.parcels(), records);
   }
   Report report = check(lab_.scenario, lab_.folder, transfers);
+  report.lost_machines.assign(transfers.lost().begin(), transfers.lost().end());
   transfers.part();
   return report;
 }
 
 int announce(Report report, Lab& lab, std::ofstream& json, Detail detail) {
-  report.costs = read_costs(lab.folder);
+  report.costs.merge(read_costs(lab.folder));
   report.growth = measure_growth(read_records<Footprint>(lab.folder.records()));
   for (const std::string& crash : lab.crashes()) report.examples.push_back(crash);
   fmt::print("{}", detail == Detail::table ? to_text(report) : to_summary(report));

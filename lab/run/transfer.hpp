@@ -1,8 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <filesystem>
 #include <functional>
+#include <map>
+#include <set>
 #include <string>
 
 #include "lab/check/panel.hpp"
@@ -16,13 +17,23 @@ namespace hover::lab {
 // The first machine's socket is bound, or listens. Any other's is connected to it.
 [[nodiscard]] Fd socket_to_first_machine(const NetNamespace& space, int type, int machine);
 
-// The first machine's connections with the `others`, or another's with the first. All must make the same calls.
+// Says on the first machine which others it is waiting for.
+void tell_of_wait(const std::vector<int>& machines, std::string_view to_do);
+inline constexpr Duration notable_wait = 10s;
+
+// The first machine's connections with the others, or another's with the first. All must make the same calls.
+// The first goes on without a machine that stops answering. Any other throws.
 class Transfers final : public Panel {
  public:
   // Chooses files by their names. An empty one takes all.
   using Choice = std::function<bool(const std::string& name)>;
 
-  Transfers(const Plan& plan, const NetNamespace& space, int others);
+  Transfers(const Plan& plan, const NetNamespace& space);
+
+  // From now on a machine is lost if it is silent for half a minute. Those in `gone` are not waited for.
+  void watch(const std::vector<int>& gone);
+  // On the first machine: those whose records are missing from the verdict, in whole or in part.
+  [[nodiscard]] const std::set<int>& lost() const { return lost_; }
 
   // Gives every other machine the first one's copy of a folder.
   void spread(const std::filesystem::path& folder, const Choice& chosen = {});
@@ -38,12 +49,17 @@ class Transfers final : public Panel {
   void part();
 
  private:
-  void copy(bool sending, const std::filesystem::path& folder, const Choice& chosen);
+  // Runs `work` with each of its streams at once.
+  void with_each(std::string_view to_do, const std::function<void(int machine, Stream& stream)>& work);
+  // Returns the machines that did not take theirs.
+  [[nodiscard]] std::vector<int> send_parcels(const std::filesystem::path& parcels,
+                                              const std::vector<int>& machines) const;
 
   bool first_;
   const Plan& plan_;
   const NetNamespace& space_;
-  std::deque<Stream> streams_;
+  std::map<int, Stream> streams_;  // By machine.
+  std::set<int> lost_;
 };
 
 }  // namespace hover::lab

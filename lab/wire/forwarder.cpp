@@ -161,7 +161,8 @@ void Forwarder::hear_greetings() {
     for (size_t i = 0; i < count; ++i) {
       std::optional<Greeting> greeting = untagged_greeting(received_.bytes(i));
       const auto received = greeting ? std::nullopt : peek(received_.bytes(i));
-      if (const auto* status = received ? std::get_if<Status>(&received->message) : nullptr) greeting = status->greeting;
+      if (const auto* status = received ? std::get_if<Status>(&received->message) : nullptr)
+        greeting = status->greeting;
       if (greeting && greeting->role == Role::balancer) {
         neighbours_.heard(received_.source(i).value, greeting->ready);
       }

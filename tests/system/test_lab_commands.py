@@ -104,7 +104,7 @@ def test_an_interrupted_run_leaves_nothing_behind(tmp_path, interruption):
     eventually(lambda: not processes_naming(tmp_path) and not list(scratch.iterdir()))
 
 
-def run_on_three_machines(folder, scenario, meanwhile="", flags=""):
+def run_on_three_machines(folder, scenario, meanwhile="", flags="", exit_code=0):
     """Namespaces on a bridge stand in for the machines, each with a monotonic clock of its own. The shell commands
     `meanwhile` run from the scenario's time 0. Returns the report and the verdict."""
     (folder / "spread.toml").write_text(scenario)
@@ -124,8 +124,8 @@ def run_on_three_machines(folder, scenario, meanwhile="", flags=""):
         for machine in $machines; do wait $machine; done"""
     done = subprocess.run(["unshare", "--net", "--pid", "--kill-child", "--mount-proc", "sh", "-c", script],
                           cwd=folder, capture_output=True, text=True, timeout=240)
-    assert done.returncode == 0, done.stdout + done.stderr
-    return json.loads((folder / "report.json").read_text()), done.stdout
+    assert done.returncode == exit_code, done.stdout + done.stderr
+    return json.loads((folder / "report.json").read_text()), done.stderr + done.stdout
 
 
 def test_one_scenario_runs_across_machines(tmp_path):
@@ -198,6 +198,34 @@ def test_the_report_says_which_machine_lost_packets_and_which_held_them(tmp_path
     assert sum(machines[1]["dropped"]["devices"]) == 0 and max(machines[1]["longest_hold_ms"]["tunnel"]) > 700
     assert all(0 < max(machine["busy_percent"]) for machine in machines)
     assert re.search(r"machine 2 +dropped \d+ \(tunnel \d+\)", verdict)
+
+
+def test_the_report_says_where_the_time_went(tmp_path):
+    report, verdict = run_on_three_machines(tmp_path, """
+        duration_s = 8
+        fleet = {balancers = 2, backends = 3}
+        traffic = {connections = 600, packets_per_s = 600, rtt_ms = [100, 100]}
+        event = [{at_s = 1, do = "kill", target = "backend:1"},
+                 {at_s = 3, do = "remove", target = "backend:1", force = true}]""")
+    opening, comeback = report["phases"]
+    assert opening["clients"] == 600 and opening["connect_s"]["p50"] >= 0.1
+    assert comeback["clients"] == report["offline_ms"]["phones"] > 0
+    assert 2 < comeback["limit_s"] < comeback["machines_done_s"]["max"]
+    assert comeback["clients_done_s"]["p999"] == pytest.approx(report["offline_ms"]["p999"] / 1000, rel=0.05)
+    # Each of the three counts all the cores of the one real machine.
+    assert sum(comeback["core_states"].values()) == pytest.approx(3 * os.cpu_count(), rel=0.2)
+    assert "gate" in comeback["program_cores"] and "where the time goes" in verdict
+
+
+@pytest.mark.slow
+def test_a_machine_that_is_lost_is_named_and_the_others_figures_are_kept(tmp_path):
+    report, said = run_on_three_machines(tmp_path, """
+        duration_s = 3
+        fleet = {balancers = 1, backends = 3}
+        traffic = {connections = 300, packets_per_s = 300}""", """
+        until grep -qs restored m0/records/facts-*; do sleep 0.01; done; ip link set port1 down""", exit_code=2)
+    assert report["lost_machines"] == [1] and not report["ok"] and report["calls"] > 0
+    assert "waiting for machine 1 to" in said and "NO VERDICT: machine 1" in said
 
 
 def test_a_partition_stops_phones_packets_that_come_from_another_machine(tmp_path):

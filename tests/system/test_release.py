@@ -106,9 +106,8 @@ def test_disks_in_format_1_that_come_back_lose_no_later_change(tmp_path, old_dis
     with ControlPlane(tmp_path) as plane:
         upgrade_from_store(plane, "0.5.0")
         plane.start_balancers()
-        version = plane.change("add", [backend(9)])["version"]
-        eventually(lambda: plane.read("/v1/status")["balancers"][0].get("version", {}).get("counter", 0)
-                   >= version["counter"])
+        plane.change("add", [backend(9)])
+        eventually(lambda: (status := plane.read("/v1/status"))["balancers"][0].get("version") == status["version"])
         members = set(plane.members())
         plane.kill(0, 1, 2)
         for node in range(3):

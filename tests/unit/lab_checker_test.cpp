@@ -118,6 +118,10 @@ class Checker : public testing::Test {
     Report result = judge(scenario, whole, alone);
     Report pooled = PanelOfTwo().judge(scenario, whole);
     pooled.examples = result.examples;
+    for (size_t index = 0; index < pooled.phases.size(); ++index) {  // These two are about the machines.
+      pooled.phases[index].machines_done = result.phases.at(index).machines_done;
+      pooled.phases[index].last_machines_clients = result.phases.at(index).last_machines_clients;
+    }
     EXPECT_EQ(to_json(pooled), to_json(result)) << "two machines must give the verdict that one gives";
     return result;
   }

@@ -27,14 +27,14 @@ TEST(Growth, OneProcessThatLeaksShowsThoughRestartsKeepTheMeanLevel) {
 }
 
 TEST(Growth, CountsMemoryDescriptorsMapsAndTheirEntries) {
-  const SavedState before = saved_state_of(::getpid(), true);
+  const Resources before = resources_of(::getpid(), true);
   const Mapping memory(50'000'000);  // The heap may have that much resident already.
   std::ranges::fill(memory.bytes(), 1);
   const Fd map(checked(bpf_map_create(BPF_MAP_TYPE_HASH, "leak", 4, 4, 100'000, nullptr), "make a map"));
   const Fd same_map(::dup(map.get()));
   for (uint32_t key = 0; key < 7; ++key) ASSERT_EQ(bpf_map_update_elem(map.get(), &key, &key, BPF_ANY), 0);
 
-  const SavedState after = saved_state_of(::getpid(), true);
+  const Resources after = resources_of(::getpid(), true);
   EXPECT_GT(after.resident_mb - before.resident_mb, 40);
   EXPECT_EQ(after.descriptors - before.descriptors, 2);
   EXPECT_EQ(after.bpf_maps - before.bpf_maps, 1);

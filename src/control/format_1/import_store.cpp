@@ -57,7 +57,8 @@ uint64_t switched_at(const BackendSet& set, bool is_noted, std::span<const LogEn
   return date > 1 ? date : set.settings.stamps ? 0 : 1;
 }
 
-// 0.4.0 skipped no counters after a recovery, so a backup of what it had lost could pass for later than its own requests.
+// 0.4.0 skipped no counters after a recovery, so a backup of what it had lost could pass for later than its own
+// requests.
 void skip_missed_counters(Dates& dates, std::span<const LogEntry> log) {
   Footing footing;
   for (const LogEntry& entry : log) footing = footing_after(footing, entry);
