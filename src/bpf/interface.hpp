@@ -38,15 +38,22 @@ struct SocketWord {
   uint32_t* value;
 };
 
+// Linux 6.12 refuses an object whose type information has a name with angle brackets.
+#ifdef __bpf__
+#define HOVER_NAMELESS [[gnu::nodebug]]
+#else
+#define HOVER_NAMELESS
+#endif
+
 // The gate's programs are compiled a second time, to serve all of a node's endpoints (bpf/slots.hpp).
 // There, a map that is a backend's own is an array of such maps, with one in each endpoint's slot. Reach it by own().
 #ifdef HOVER_ENDPOINTS
 struct SlotMaps;
 template <typename Map>
-using Own = SlotMaps;
+using Own HOVER_NAMELESS = SlotMaps;
 #else
 template <typename Map>
-using Own = Map;
+using Own HOVER_NAMELESS = Map;
 #endif
 
 using MappedValue = Own<PlainMappedValue>;
