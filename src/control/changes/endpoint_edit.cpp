@@ -68,10 +68,10 @@ std::string add_changed_endpoints(Effect& effect, const SignedSet& before, const
     const size_t index = index_of(member.id);
     if (!is_alias(member.address) || !member.is_member() || index >= before.set.backends.size()) continue;
     const Backend& old = before.set.backends[index];
-    if (old == member || !old.is_member() || old.address != member.address) continue;
+    if (!old.is_member() || old.address != member.address) continue;
     const SharedEndpoint was = before.endpoint_of(member.address);
     const SharedEndpoint is = after.endpoint_of(member.address);
-    if (!was || !is || *was == *is) continue;
+    if (!was || !is || was == is || *was == *is) continue;
     changes.push_back(fmt::format("{} has {}", member.address,
                                   was->netns != is->netns                 ? "another namespace"
                                   : was->target_ports != is->target_ports ? "other target ports"
