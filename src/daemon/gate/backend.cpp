@@ -13,6 +13,9 @@ namespace hover {
 namespace {
 
 constexpr Duration rest_after_fault = 100ms;
+// A node may have hundreds of namespaces, and they seldom change.
+constexpr Duration container_mending_rest = 1s;
+constexpr Duration container_check_interval = 5s;
 
 // Under another key, an earlier gate's sockets would get other stamps, which half of their clients would refuse for
 // good.
@@ -88,7 +91,8 @@ void LinuxBackend::stand_by(Instant now) {
 void LinuxBackend::serve(const HostSetup::Outcome& outcome) {
   host_setup_alarm_.set(outcome.fault);
   gate_->set_wired(outcome.wired);
-  repair_thread_.emplace([this](const HostSetup::Plan& plan) { return mend(plan); }, outcome.wired);
+  repair_thread_.emplace([this](const HostSetup::Plan& plan) { return mend(plan); }, outcome.wired,
+                         options_.in_container ? container_mending_rest : 0s);
 }
 
 void LinuxBackend::call_server_at(const std::string& ready_check, const std::string& on_drain) {
@@ -135,7 +139,7 @@ void LinuxBackend::check_host_options() {
 
 void LinuxBackend::tick(Instant time) {
   tick_at_ = time + rest_after_fault;
-  gate_->set_wired(repair_thread_->ask(host_setup_.plan()));
+  gate_->set_wired(repair_thread_->ask(host_setup_.plan(), time));
   gate_->set_load(ready_check_ ? ready_check_->load() : 0);
   gate_->set_ready(!ready_check_ || ready_check_->passes());
   tick_at_ = std::min(gate_->tick(time), gate_->taps().tick(time, wall_clock_offset()));
@@ -146,7 +150,7 @@ void LinuxBackend::tick(Instant time) {
   relay_alarm_.set(programs_.reply_ways().has_relays() ? relayed_replies : "");
   if (std::ranges::count(ailments, Ill::blocked, &Ailment::ill) != 0) host_setup_.note_blocked(time);
   if (time >= check_host_at_) {
-    check_host_at_ = time + host_check_interval;
+    check_host_at_ = time + (options_.in_container ? container_check_interval : host_check_interval);
     check_host_options();
   }
   buffer_floor_.tick();

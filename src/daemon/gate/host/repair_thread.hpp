@@ -14,13 +14,19 @@ namespace hover {
 class RepairThread {
  public:
   // `mend` returns the families for which the host is set up, and `wired` is what it last said.
-  RepairThread(std::function<Families(const HostSetup::Plan&)> mend, Families wired)
-      : mend_(std::move(mend)), wired_(wired), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+  // An unchanged plan is mended only after `rest`.
+  RepairThread(std::function<Families(const HostSetup::Plan&)> mend, Families wired, Duration rest = {})
+      : mend_(std::move(mend)),
+        rest_(rest),
+        wired_(wired),
+        thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
   // Asks for another mending, and returns the verdict of the last that finished.
-  [[nodiscard]] Families ask(const HostSetup::Plan& plan) {
+  [[nodiscard]] Families ask(const HostSetup::Plan& plan, Instant now = {}) {
     const std::scoped_lock lock(mutex_);
-    next_ = plan;
+    if (now < rests_until_ && plan == last_) return wired_;
+    rests_until_ = now + rest_;
+    next_ = last_ = plan;
     asked_.notify_one();
     return wired_;
   }
@@ -38,6 +44,9 @@ class RepairThread {
   }
 
   std::function<Families(const HostSetup::Plan&)> mend_;
+  Duration rest_;
+  Instant rests_until_ = Instant::min();
+  HostSetup::Plan last_;
   std::mutex mutex_;
   std::condition_variable_any asked_;
   std::optional<HostSetup::Plan> next_;
