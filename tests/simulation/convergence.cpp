@@ -87,13 +87,15 @@ void check_shares_of(size_t service, const World& world, const Fleet& fleet, con
   const Service& doors = service == media_service ? world.plan.media : world.plan.fleet.service;
   const Flow flow{Address::of(blockable_source), 0, doors.ports[0], called_at(doors.ipv4)};
 
+  const std::vector<Backend>& members = fleet.controllers.front().controller().set()->set.backends;
   std::optional<uint64_t> first_choices;
   for (const BalancerNode& node : fleet.balancers) {
     std::array<double, max_hosts> placed{};
     uint64_t choices = 0;
     for (uint64_t syn = 0; syn < syns; ++syn) {
       const FlowHash hash{syn * (UINT64_MAX / syns)};
-      const Ipv4 backend = place_syn(node.tables(), hash, node.tables().destination_of(flow, hash).door).next_hop;
+      const Verdict verdict = place_syn(node.tables(), hash, node.tables().destination_of(flow, hash).door);
+      const Ipv4 backend = verdict.next_hop ? members.at(index_of(verdict.label.backend)).address : Ipv4{};
       ++placed.at(number_of(backend));
       choices = choices * 31 + backend.value;
     }

@@ -46,7 +46,7 @@ void Faults::inflict(Trouble trouble) {
       return deafen(backend);
     case Trouble::blocked_data_port:
       world_.time.trace("the data port of {} is blocked", backend.address());
-      return raise(backend.data_port_blocked);
+      return raise(backend.node().data_port_blocked);
     case Trouble::controller_crash:
       return crash(controller, disk);
     case Trouble::controller_pause:
@@ -89,20 +89,24 @@ void Faults::undo(uint64_t fault) {
 
 void Faults::crash(Process& node, Disk disk) {
   if (!node.runs()) return;
-  node.kill();
-  undo_later([&node, disk] { node.start(disk); });
+  for (Process* part : node.parts()) part->kill();
+  undo_later([&node, disk] {
+    for (Process* part : node.parts()) part->start(disk);
+  });
 }
 
 void Faults::pause(Process& node) {
   if (!node.runs()) return;
-  node.pause();
-  undo_later([&node] { node.resume(); });
+  std::ranges::for_each(node.parts(), &Process::pause);
+  undo_later([&node] { std::ranges::for_each(node.parts(), &Process::resume); });
 }
 
 void Faults::starve(Process& node, Duration cost) {
   if (node.is_starved()) return;
-  node.set_cost(cost);
-  undo_later([&node] { node.set_cost(Process::usual_cost); });
+  for (Process* part : node.parts()) part->set_cost(cost);
+  undo_later([&node] {
+    for (Process* part : node.parts()) part->set_cost(Process::usual_cost);
+  });
 }
 
 void Faults::stop_gracefully(BalancerNode& node) {
@@ -118,9 +122,11 @@ void Faults::stop_gracefully(BalancerNode& node) {
 
 void Faults::crash_host(BackendNode& node) {
   if (!node.runs()) return;
-  world_.calls.crashed(node.address());
-  node.power_off();
-  undo_later([&node] { node.boot(); });
+  for (BackendNode* backend : node.neighbours()) {
+    world_.calls.crashed(backend->address());
+    backend->power_off();
+  }
+  undo_later([&node] { std::ranges::for_each(node.neighbours(), &BackendNode::boot); });
 }
 
 void Faults::deafen(BackendNode& node) {

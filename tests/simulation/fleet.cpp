@@ -11,7 +11,12 @@ Fleet::Fleet(World& world) : router(world), world_(world) {
   router.start(Disk::empty);
   for (const Ipv4 address : world.plan.fleet.controllers) controllers.emplace_back(world, address, store);
   for (const Ipv4 address : world.plan.fleet.balancers) balancers.emplace_back(world, address);
-  for (const Ipv4 address : world.plan.backends) backends.emplace_back(world, address).boot();
+  for (const Ipv4 address : world.plan.backends) {
+    BackendNode& backend = backends.emplace_back(world, address);
+    if (is_alias(address))
+      backend.put_on(*std::ranges::find(backends, world.plan.endpoints.at(address).node, &Process::address));
+    backend.boot();
+  }
   for (Process& controller : controllers) controller.start(Disk::empty);
   for (Process& balancer : balancers) balancer.start(Disk::empty);
   watch();
@@ -37,7 +42,8 @@ bool Fleet::is_late(BackendNode& node) const {
 // Whether packets get from the router to the backend, by each balancer that it sends to, and back.
 bool Fleet::has_fair_way(const BackendNode& backend, auto has_way) const {
   const Network& network = world_.network;
-  if (!network.is_fair() || !world_.internet.fair() || members_.empty() || backend.data_port_blocked) return false;
+  if (!network.is_fair() || !world_.internet.fair() || members_.empty() || backend.node().data_port_blocked)
+    return false;
   return network.passes(backend.address(), router_address) &&
          std::ranges::all_of(balancers, [&](const BalancerNode& node) {
            return std::ranges::count(members_, node.address()) == 0 ||

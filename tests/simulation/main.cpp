@@ -131,6 +131,7 @@ int run_command_line(int argc, char** argv) {
   app.add_option("--jobs", campaign.jobs, "Threads (default: the cores, up to 8)")->check(CLI::Range(1, 1024));
   app.add_option("--sabotage", sabotage, "Break the product on purpose")->check(CLI::IsMember(names));
   app.add_flag("--services", campaign.settings.services, "Run two services, with pools, lists, caps and blocks");
+  app.add_flag("--endpoints", campaign.settings.endpoints, "Make most backends endpoints on the others' hosts");
   app.add_flag("--moves", campaign.settings.moves, "Let servers move their sockets");
   app.add_flag("--deaths", campaign.settings.deaths, "End many boots, by crashes and forced removals");
   app.add_flag("--partition", campaign.settings.partition, "Hold one set of random cuts, and time the phones' waits");

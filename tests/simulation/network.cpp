@@ -4,10 +4,13 @@
 
 #include "fleet/base/text.hpp"
 #include "fleet/channel/channel.hpp"
+#include "simulation/verdict.hpp"
 
 namespace hover::sim {
 
 void Network::send(Ipv4 from, Ipv4 to, Port port, Bytes bytes, uint8_t path) {
+  if (is_alias(to)) throw Violation(3, "{} sends a datagram to the alias {}", from, to);
+  from = node_of(from);
   const std::string_view content(reinterpret_cast<const char*>(bytes.data()), bytes.size());
   fingerprint_ =
       remix(fingerprint_ + to.value + time_.now().time_since_epoch().count()) + std::hash<std::string_view>{}(content);

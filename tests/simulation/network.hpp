@@ -49,16 +49,20 @@ class Network {
   Network(Timeline& time, Dice& dice) : time_(time), dice_(dice) {}
 
   void attach(Ipv4 address, Receiver receiver) { receivers_.at(number_of(address)) = std::move(receiver); }
+  // From then on the alias stands for its node, but nothing may be sent to it.
+  void put_on(Ipv4 node, Ipv4 alias) { nodes_.at(number_of(alias)) = node; }
   void send(Ipv4 from, Ipv4 to, Port port, Bytes bytes, uint8_t path = messages_path);
 
-  [[nodiscard]] Flaw& flaw(Ipv4 from, Ipv4 to) { return flaws_[{from, to}]; }
+  [[nodiscard]] Flaw& flaw(Ipv4 from, Ipv4 to) { return flaws_[{node_of(from), node_of(to)}]; }
   void mend_flaws() { flaws_.clear(); }
   [[nodiscard]] bool is_fair() const { return weather.fair() && flaws_.empty(); }
 
   // Cuts are one-way, and counted so that they can overlap.
-  void cut(Ipv4 from, Ipv4 to) { ++cuts_.at(number_of(from)).at(number_of(to)); }
-  void heal(Ipv4 from, Ipv4 to) { --cuts_.at(number_of(from)).at(number_of(to)); }
-  [[nodiscard]] bool passes(Ipv4 from, Ipv4 to) const { return cuts_.at(number_of(from)).at(number_of(to)) == 0; }
+  void cut(Ipv4 from, Ipv4 to) { ++cuts_.at(number_of(node_of(from))).at(number_of(node_of(to))); }
+  void heal(Ipv4 from, Ipv4 to) { --cuts_.at(number_of(node_of(from))).at(number_of(node_of(to))); }
+  [[nodiscard]] bool passes(Ipv4 from, Ipv4 to) const {
+    return cuts_.at(number_of(node_of(from))).at(number_of(node_of(to))) == 0;
+  }
   [[nodiscard]] bool joins(Ipv4 one, Ipv4 other) const { return passes(one, other) && passes(other, one); }
 
   // Of every byte that was sent, and when.
@@ -67,9 +71,12 @@ class Network {
   Weather weather;
 
  private:
+  [[nodiscard]] Ipv4 node_of(Ipv4 member) const { return is_alias(member) ? nodes_.at(number_of(member)) : member; }
+
   Timeline& time_;
   Dice& dice_;
   std::array<Receiver, max_hosts> receivers_;
+  std::array<Ipv4, max_hosts> nodes_{};
   std::array<std::array<int, max_hosts>, max_hosts> cuts_{};
   std::map<std::pair<Ipv4, Ipv4>, Flaw> flaws_;
   uint64_t fingerprint_ = 0;

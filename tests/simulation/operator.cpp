@@ -197,9 +197,11 @@ void Operator::deploy_when_drained(size_t backend) {
     return world_.time.after(300ms, [this, backend] { deploy_when_drained(backend); });
   }
   ++world_.tally["backends deployed"];
-  node.power_off();
-  fleet_.survey();
-  node.boot();
+  if (!node.has_endpoints()) {
+    node.power_off();
+    fleet_.survey();
+    node.boot();
+  }
   bring_back(backend);
 }
 

@@ -84,6 +84,7 @@ Plan::Plan(const Settings& settings, Dice& dice)
   moves_sockets = settings.moves;
   has_services = settings.services;
   if (has_services) draw_services(dice);
+  if (settings.endpoints) draw_endpoints(dice);
   balances = sabotage == Sabotage::none && Dice(keys.flow.first, 36).chance(0.25);
   if (!partition && !sick_paths) return;
   balances = false;
@@ -97,6 +98,17 @@ void Plan::draw_services(Dice& dice) {
   media = dice.chance(0.3) ? fleet.service : own_media;
   media.ports[0] = media.ipv4 == own_media.ipv4 && dice.chance(0.5) ? first_port : media_port;
   gates_come_late = changes_settings = false;
+}
+
+void Plan::draw_endpoints(Dice& dice) {
+  gates_come_late = is_mid_upgrade = false;
+  const size_t nodes = dice.between(1, 3);
+  for (size_t place = nodes; place < backends.size(); ++place) {
+    Endpoint endpoint{backends[dice.below(nodes)]};
+    for (int serial = 0; number_of(endpoint.member()) != number_of(backends[place]); ++serial)
+      endpoint.netns = endpoint.name = fmt::format("pod-{}", serial);
+    endpoints[backends[place] = endpoint.member()] = endpoint;
+  }
 }
 
 }  // namespace hover::sim

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <map>
 #include "fleet/fleet_config.hpp"
+#include "fleet/set/endpoint.hpp"
 #include "simulation/timeline.hpp"
 
 namespace hover::sim {
@@ -28,8 +30,9 @@ struct Settings {
   bool partition = false;   // One lasting set of cuts, in place of the faults and changes.
   bool sick_paths = false;  // The same, with links that lose only some packets.
   bool services = false;    // Two services share two pools, with lists, caps, zones and blocks.
-  bool moves = false;       // Servers move sockets with TCP_REPAIR.
-  bool deaths = false;      // Hosts always crash, and are often removed by force.
+  bool endpoints = false;
+  bool moves = false;   // Servers move sockets with TCP_REPAIR.
+  bool deaths = false;  // Hosts always crash, and are often removed by force.
   bool trace = false;
 };
 
@@ -59,7 +62,7 @@ enum class Trouble : uint8_t {
   flood,
 };
 
-// Addresses are 10.0.0.N.
+// Addresses are 10.0.0.N. An endpoint's name is chosen so that its alias has a number too.
 inline constexpr uint32_t max_hosts = 32;
 constexpr Ipv4 host(uint32_t number) { return {0x0a000000 | number}; }
 constexpr uint32_t number_of(Ipv4 address) { return address.value % max_hosts; }
@@ -92,8 +95,9 @@ struct Plan {
   FleetConfig node_file;  // The fleet.toml of balancers and gates, whose settings may be missing or wrong.
   SigningKey signing{{7}};
   NodeKeys keys;
-  std::vector<Ipv4> backends;  // The last is a spare.
-  Service media;               // It may share the default service's addresses, or its port.
+  std::vector<Ipv4> backends;          // The last is a spare.
+  std::map<Ipv4, Endpoint> endpoints;  // Those of them that are, by alias. Each one's node is a backend before it.
+  Service media;                       // It may share the default service's addresses, or its port.
 
   Duration drain_deadline;
   Duration length;
@@ -128,6 +132,7 @@ struct Plan {
 
  private:
   void draw_services(Dice& dice);
+  void draw_endpoints(Dice& dice);
 };
 
 }  // namespace hover::sim

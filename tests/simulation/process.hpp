@@ -27,6 +27,8 @@ class Process {
   // Of each message and timer.
   void set_cost(Duration cost);
 
+  // All that are one real process with this one, in the order in which they start. A fault strikes them together.
+  [[nodiscard]] virtual std::vector<Process*> parts() { return {this}; }
   [[nodiscard]] Ipv4 address() const { return address_; }
   [[nodiscard]] bool is_up() const { return up_; }
   [[nodiscard]] bool runs() const { return up_ && !paused_; }

@@ -10,6 +10,7 @@ constexpr std::array pools = {"default", "blue"};
 
 Target Operator::enrolment_of(size_t backend) const {
   Target target{address_of(backend), intents_[backend].weight};
+  if (is_alias(target.address)) target.endpoint = world_.plan.endpoints.at(target.address);
   if (!world_.plan.has_services) return target;
   const MemberTerms& terms = terms_of(backend).latest();
   target.zone = terms.zone;

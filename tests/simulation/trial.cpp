@@ -119,9 +119,10 @@ class Trial {
   }
 
   void crash_one_backend() {
-    BackendNode& node = world_.dice.pick(fleet_.backends);
-    world_.calls.crashed(node.address());
-    node.power_off();
+    for (BackendNode* node : world_.dice.pick(fleet_.backends).neighbours()) {
+      world_.calls.crashed(node->address());
+      node->power_off();
+    }
     fleet_.survey();
   }
 
