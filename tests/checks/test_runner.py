@@ -54,7 +54,8 @@ NEIGHBOURS = '''
 import json, os, time
 import pytest
 
-@pytest.mark.parametrize("name", [*"abcdef", pytest.param("alone", marks=pytest.mark.alone)])
+@pytest.mark.parametrize("name", [*"abcde", pytest.param("f", marks=pytest.mark.computes),
+                                  pytest.param("alone", marks=pytest.mark.alone)])
 def test_notes_its_cores(name):
     began = time.monotonic()
     time.sleep(0.5)

@@ -57,8 +57,7 @@ class CoreQueue:
             config.add_cleanup(fill_dispatcher().terminate)
         config.option.timeline.write_text("")
         while waiting or self.running:
-            while (job := self.next_of(waiting)) and (cores := self.lanes.take(job)):
-                waiting.remove(job)
+            for job, cores in self.admit(waiting):
                 self.running[worker.start(job, cores, config._tmp_path_factory.mktemp("job"))] = job
             for pipe in wait(self.running):
                 news = pipe.recv()
@@ -72,9 +71,15 @@ class CoreQueue:
             write_costs(self.costs, config.rootpath)
         return True
 
-    def next_of(self, waiting):
-        """No job passes one that only lacks cores, or a wide one would never get them."""
-        return next((job for job in waiting if all(map(job.can_run_beside, self.running.values()))), None)
+    def admit(self, waiting):
+        """Takes the jobs that can start now from the list, and yields each with its cores."""
+        for is_background in False, True:
+            for job in [job for job in waiting if job.is_background == is_background]:
+                if all(map(job.can_run_beside, self.lanes.placed)):
+                    if not (cores := self.lanes.take(job)):
+                        break  # If smaller jobs passed it, it might never get its cores.
+                    waiting.remove(job)
+                    yield job, cores
 
     def log(self, report, config):
         config.hook.pytest_runtest_logreport(report=report)

@@ -33,14 +33,19 @@ class Job:
     def seconds(self):
         return (self.cost or UNKNOWN_COST).seconds
 
+    @property
+    def is_background(self):
+        """It runs at idle priority, in the time that the tests of a shared lane leave."""
+        return "computes" in self.marks
+
     @cached_property
     def cores(self):
         """A scenario fails if a neighbour's burst delays its clients or its load, so it shares no core."""
         busy = (self.cost or UNKNOWN_COST).busy_cores
         if "wide" in self.marks:
             return FREE_LANES
-        if "computes" in self.marks:
-            return min(max(busy, 1), HALF_LANE)
+        if self.is_background:
+            return 0
         if "alone" in self.marks or busy > MOST_CORES_SHARED:
             return LANE_CORES
         if "apart" in self.marks or "run_scenario" in self.items[0].fixturenames:

@@ -49,6 +49,8 @@ def run_tests(job, folder, pipe):
 def supervise(job, cores, folder, pipe):
     """A lab detaches from the test that starts it. This process adopts it, and so learns how much CPU it took."""
     os.sched_setaffinity(0, cores)
+    if job.is_background:
+        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     began = time.monotonic()
     tests = FORK.Process(target=run_tests, args=(job, folder, pipe))
