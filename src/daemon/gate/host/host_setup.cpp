@@ -150,7 +150,8 @@ HostSetup::Outcome HostSetup::set_up() {
       device_mtu_ = std::ranges::min(devices, {}, &Link::mtu).mtu;
     }
     open_device();
-    const OwnCalls calls(programs_.locals_fd(), options_.address, plan_.addresses, plan_.far_doors);
+    const OwnCalls calls(programs_.locals_fd(), options_.address, plan_.addresses,
+                         options_.in_container ? std::nullopt : plan_.far_doors);
     calls.announce();
     const bool shares_host = shares_host_with_a_balancer();
     programs_.local().shares_host.set(shares_host);
