@@ -130,6 +130,37 @@ TEST_F(EndpointEdits, ANodeTakesItsOwnLostIdsAgainOldestFirstOnceTheyHaveRested)
   EXPECT_EQ(add(endpoint(node, "d")), first);
 }
 
+// Each is lost with its connections, so by the rule for hosts none of their ids would be free within the hour.
+TEST_F(EndpointEdits, FiftyThousandComeAndGoInAnHourAndNoIdChangesItsNode) {
+  constexpr uint32_t nodes = 50;
+  constexpr size_t living = 1000;
+  constexpr size_t per_step = 140;
+  constexpr Duration step = 10s;
+  std::deque<Endpoint> pods;
+  std::deque<uint64_t> counters(1min / step, 0);  // At the start of each step of the last minute.
+  std::map<BackendId, Ipv4> homes;
+  for (uint32_t serial = 0; serial < 50'000; unix_ms += step / 1ms) {
+    counters.push_back(archive.counter);
+    Change added{.resting_from = 0, .resting_on_node_from = counters.front() + 1};
+    counters.pop_front();
+    while (added.targets.size() < per_step) {
+      const Endpoint pod = endpoint({node.value + (serial % nodes << 24)}, fmt::format("pod-{}", serial));
+      ++serial;
+      if (member(pod.member()).endpoint.node) continue;  // Its hash is taken.
+      added.targets.push_back(target(pods.emplace_back(pod)));
+    }
+    const Effect effect = ask(added);
+    ASSERT_EQ(effect.count, per_step) << effect.reason;
+    for (const Target& one : added.targets)
+      ASSERT_EQ(homes.try_emplace(member(one.address).backend.id, one.endpoint->node).first->second,
+                one.endpoint->node);
+    Change lost{.op = Op::remove, .force = true};
+    for (; pods.size() > living; pods.pop_front()) lost.targets.push_back(target(pods.front()));
+    if (!lost.targets.empty()) std::ignore = ask(lost);
+  }
+  EXPECT_LT(homes.size(), living + 8 * per_step + nodes);
+}
+
 TEST_F(EndpointEdits, AnotherTargetPortIsAChange) {
   Endpoint mqtt = endpoint(node, "mqtt");
   add(mqtt);
