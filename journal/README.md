@@ -1,7 +1,7 @@
 # The journal
 
 Each file records one decision: the problem, the options with their numbers, what failed, and what we guessed wrongly. Start with [the main job](main-job.md), then
-[lookup by claims](lookup-by-claims.md) and [the gate without a copy](gate-without-a-copy.md). A *phone* is a client; the other terms are in [the manual](../docs/architecture.md#terms).
+[lookup by claims](lookup-by-claims.md) and [the gate without a copy](gate-without-a-copy.md). A *phone* is a client, and [layout](layout.md) has the other words that have changed; the other terms are in [the manual](../docs/architecture.md#terms).
 An entry's figures are those of its day. Current ones are in the manual, and [measurements.md](measurements.md) has the fuller tables.
 [bugs/](bugs/README.md) has one file for each bug that testers have found.
 
@@ -106,6 +106,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 
 | Entry | Decision |
 | --- | --- |
+| [deleting-format-1](store/deleting-format-1.md) | Format 1 is only imported, and a level says what a fleet may use |
 | [etcd](etcd.md) | Why etcd, and how it is used |
 | [safe-rejoin](safe-rejoin.md) | A member that has forgotten does not vote |
 | [records-and-their-join](records-and-their-join.md) | Each field keeps its date, and a merge is a join |
@@ -137,6 +138,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 
 | Entry | Decision |
 | --- | --- |
+| [where-the-time-goes](lab/where-the-time-goes.md) | The table at 100 million connections, which the lab now prints |
+| [judging-many-machines](lab/judging-many-machines.md) | Machines are judged side by side, and a lost one is named |
 | [lab-fleet](lab-fleet.md), [lab-wire](lab-wire.md), [checker](checker.md) | How the lab holds a fleet, sees its packets and judges it |
 | [lab-tunnel](lab-tunnel.md) | The tunnel between machines, and what the lab reports of itself |
 | [rivals](rivals.md) | Making the rival designs fair |

@@ -7,7 +7,7 @@
 namespace hover::lab {
 namespace {
 
-// What plain Linux spends on accepting a connection, on both of its ends (journal/lab/where-the-time-goes.md).
+// What plain Linux spends on a connection (journal/lab/where-the-time-goes.md).
 constexpr double least_cpu_per_connection_s = 32e-6;
 
 double seconds(Micros time) { return static_cast<double>(time) / one_second; }
