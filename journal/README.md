@@ -89,6 +89,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [where-the-time-goes](where-the-time-goes.md) | Each phase of the main job with 9 million connections, beside its limit |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What correctness cost a packet, a SYN and a connection |
 | [gate-uploads](gate-uploads.md) | Merge an upload's segments after judging them |
+| [foreign-address](own_calls/foreign-address.md) | A service's address is local only for packets from the fleet, so a host's own calls go to the fleet |
 | [own-calls](own-calls.md) | A host's calls to a service go to a backend that serves it, even if the host has that address |
 | [still-connected](still-connected.md) | One census says who is still connected, for drains, caps and addresses |
 | [blaming-a-server](blaming-a-server.md) | A server is blamed only for what it did |

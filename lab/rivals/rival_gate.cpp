@@ -6,6 +6,7 @@
 #include "lab/rivals/rival_node.hpp"
 #include "lab/rivals/rivals.hpp"
 #include "os/net/routing.hpp"
+#include "os/net/rules.hpp"
 #include "os/net/tun.hpp"
 
 namespace hover::lab {
@@ -58,7 +59,9 @@ class RivalGate {
     device.bring_up(node_.config.mtu - tunnel_overhead, queue_length);
     for (const Address& address : {node_.config.service.ipv4, node_.config.service.ipv6}) {
       device.add_address(address);
-      device.capture_from({address}, data_port);
+      device.cover_family(address.is_ipv4(), 0, data_port);
+      add_rule(
+          {.ipv4 = address.is_ipv4(), .table = data_port, .priority = data_port, .source = address, .in_device = "lo"});
     }
   }
 

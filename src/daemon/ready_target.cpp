@@ -4,7 +4,7 @@
 
 #include "fleet/base/text.hpp"
 #include "os/fd.hpp"
-#include "os/net/routing.hpp"
+#include "os/net/host_facts.hpp"
 
 namespace hover {
 
@@ -34,7 +34,9 @@ ReadyTarget ReadyTarget::parse_hook(const std::string& url, std::string_view opt
   return parse(url, option);
 }
 
-Address ReadyTarget::source() const { return std::ranges::count(host_addresses(), address) != 0 ? address : Address{}; }
+Address ReadyTarget::source() const {
+  return route_to_address(address, address).value_or(RouteFacts{}).local ? address : Address{};
+}
 
 HttpClient ReadyTarget::client() const {
   HttpClient client(to_string(address), port);

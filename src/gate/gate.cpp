@@ -106,7 +106,7 @@ void Gate::follow_standing(Instant now) {
   if (is_abreast()) {
     tables_.epoch = standing.version.epoch;
     tables_.counter = standing.changed_at;
-    tenancy_.follow(member_.services(), member_.pool(), member_.is_active(), member_.is_forsaken(now));
+    tenancy_.follow(member_.services(), member_.pool());
     newcomer_.follow(member_);
     if (!newcomer_.is_new()) service_closing_.follow(member_.services(), member_.former_doors());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;

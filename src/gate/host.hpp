@@ -21,16 +21,6 @@ struct SocketName {
   Flow flow;
 };
 
-// A port, at an address that the host has, to which the fleet sends no client of this backend's, or may stop doing so.
-struct FarDoor {
-  Address address;
-  uint16_t port = 0;
-  bool is_open_here = false;  // The gate stays ready for it.
-  bool has_share = false;     // It gets clients there, but a split may give them to another pool.
-
-  friend bool operator==(const FarDoor&, const FarDoor&) = default;
-};
-
 // The backend's kernel and the gate's programs in it, as far as the gate's process can ask about them and act on them.
 class Host {
  public:
@@ -47,9 +37,6 @@ class Host {
 
   // Whether the host has been set up with an address that the gate's tables hold.
   [[nodiscard]] virtual bool has_address(const Address& /*service*/) { return true; }
-
-  // The host's own new calls to these are to go to the fleet, as any client's do.
-  virtual void route_own_calls(std::vector<FarDoor> /*doors*/) {}
 
   // What the programs would see for the flow's next packet to `service`.
   [[nodiscard]] virtual SocketView socket(const Address& service, const Flow& flow) = 0;

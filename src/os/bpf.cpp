@@ -201,12 +201,6 @@ void pin_link(const Fd& link, const std::filesystem::path& path) {
   checked(bpf_obj_pin(link.get(), path.c_str()), "pin a BPF program at " + path.string());
 }
 
-void pin_only(const std::map<unsigned, Fd>& links, const std::filesystem::path& folder) {
-  std::error_code ignored;
-  std::filesystem::remove_all(folder, ignored);
-  for (const auto& [number, link] : links) pin_link(link, folder / std::to_string(number));
-}
-
 std::map<std::string, MapShape> BpfObject::shapes() const {
   std::map<std::string, MapShape> shapes;
   for (bpf_map* map = nullptr; (map = bpf_object__next_map(object_.get(), map)) != nullptr;) {

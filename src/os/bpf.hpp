@@ -92,8 +92,6 @@ void make_pin_folder(const std::filesystem::path& folder);
 // Keeps an attachment in force after its descriptor is closed, in place of any other that is pinned at `path`. That
 // must be in a BPF file system.
 void pin_link(const Fd& link, const std::filesystem::path& path);
-// Does so for each of these, under its number, and unpins all else that is in the folder.
-void pin_only(const std::map<unsigned, Fd>& links, const std::filesystem::path& folder);
 
 // Runs a traffic-control program so many `times` on `frame`, which it may change, as if on `device`, or else on the
 // loopback. Returns false if there is no such device.

@@ -21,7 +21,8 @@ UNITS = Path("/lib/systemd/system")
 
 def read_unit(name):
     unit = defaultdict(list)
-    drop_ins = UNITS.glob(name.split("-")[0] + "-.service.d/*.conf")
+    drop_ins = [*UNITS.glob(name.split("-")[0] + "-.service.d/*.conf"),
+                *Path("/etc/systemd/system").glob(f"{name}.service.d/*.conf")]
     for path in [UNITS / f"{name}.service", *drop_ins]:
         for key, _, value in (line.partition("=") for line in path.read_text().splitlines()):
             unit[key].append(value)

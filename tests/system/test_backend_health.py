@@ -116,7 +116,7 @@ def test_a_port_that_nat_sends_to_a_container_is_left_out(lab, tmp_path):
         ip link add box0 up type veth peer eth0 netns {box.stdout.readline().strip()}
         ip address add 172.17.0.1/16 dev box0
         nft 'add table ip box; add chain ip box in {{ type nat hook prerouting priority dstnat; }}
-             add rule ip box in fib daddr type local tcp dport 5222 dnat to 172.17.0.2'""")
+             add rule ip box in tcp dport 5222 dnat to 172.17.0.2'""")
     print(file=box.stdin, flush=True)
     eventually(lambda: fleet.unserved() == {"ipv4": "diverted"})
 

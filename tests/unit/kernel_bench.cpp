@@ -92,8 +92,9 @@ KernelBench::KernelBench()
   DeviceRouting routing(device);
   routing.bring_up(1500, 1000);
   routing.add_address(Address::of(self));
-  for (const Address& peer : {Address::of(balancer), Address::of(router), Call(0).flow.client, Call(1).flow.client,
-                              probe_flow(true, 0).client, probe_flow(false, 0).client}) {
+  for (const Address& peer :
+       {Address::of(balancer), Address::of(router), Call(0).flow.client, Call(1).flow.client,
+        probe_flow(true, 0).client, probe_flow(false, 0).client, test_service.ipv4, test_service.ipv6}) {
     routing.capture_to(peer);
   }
   begin();

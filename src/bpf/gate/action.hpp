@@ -114,6 +114,7 @@ HOVER_STEP(prepare) {
 HOVER_STEP(reply_directly) { return send_to_client(buffer, *gate.tables, work.in.packet.source, work.in.hash); }
 
 HOVER_STEP(reply) {
+  if (work.is_own_call) return vouch_for_checksum(buffer), send_inward(buffer);
   count(work.judgement.action == Action::answer ? &GateCounts::answered : &GateCounts::resets);
   const int action = relay_if_need_be(buffer, work);
   return action != not_ours ? action : reply_directly(buffer, work);

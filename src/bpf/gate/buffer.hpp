@@ -108,6 +108,13 @@ HOVER_INLINE bool wrap(__sk_buff* buffer, Ipv4 from, Ipv4 to, FlowHash hash, uin
          call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size, outer, outer_size, 0ULL) == 0;
 }
 
+// A TUN device's packets have no link header. The kernel fills in this blank one as it sends the frame.
+HOVER_INLINE bool add_link_header(__sk_buff* buffer) {
+  const auto ethertype = static_cast<uint16_t>(buffer->protocol);
+  return call<long>(BPF_FUNC_skb_change_head, buffer, ethernet_size, 0ULL) == 0 &&
+         call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size - 2, &ethertype, sizeof ethertype, 0ULL) == 0;
+}
+
 // In a frame's tc_index, which TCP leaves zero: the gate has finished with it.
 inline constexpr uint32_t released = data_port;
 

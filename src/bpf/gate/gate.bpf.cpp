@@ -17,20 +17,15 @@ HOVER_PROGRAM(hover_gate_in) { return hover::take_in(buffer); }
 HOVER_PROGRAM(hover_gate_out) {
   using namespace hover;
   const GateTables* tables = find_gate().tables;
-  if (tables == nullptr || !add_link_header(buffer) || !is_from_service(buffer, tables->service)) return lost;
-  return let_out(buffer, false);
+  return final_verdict(tables != nullptr && add_link_header(buffer) ? let_out(buffer, *tables, Origin::detour) : lost);
 }
 
-// On the devices that replies leave by, for when that rule has been removed. One segment with the socket's real clock
+// On the Ethernet devices by which replies and the host's own calls leave. One segment with the socket's real clock
 // could make the client refuse every stamp after it.
-HOVER_PROGRAM(hover_gate_net) {
-  using namespace hover;
-  if (buffer->tc_index == homeward) return pass_to_loopback(buffer, 0);
-  if (buffer->tc_index == released || buffer->mark == reply_mark) return not_ours;
-  const GateTables* tables = find_gate().tables;
-  if (tables == nullptr || !is_from_service(buffer, tables->service)) return not_ours;
-  return hover_is_too_big_for_guest(buffer) == 1 ? not_ours : let_out(buffer, false);
-}
+HOVER_PROGRAM(hover_gate_net) { return hover::final_verdict(hover::guard_exit(buffer, hover::ethernet_size)); }
+
+// The same for a device whose packets have no link header, such as a tunnel.
+HOVER_PROGRAM(hover_gate_raw) { return hover::final_verdict(hover::guard_exit(buffer, 0)); }
 
 // What the process writes into the gate's own device: a packet for a client, a probe, or a datagram that came in
 // fragments.
@@ -38,21 +33,12 @@ HOVER_PROGRAM(hover_gate_own) {
   using namespace hover;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
-  const bool resets = is_reset(buffer);
-  if (resets ? hover_is_for_this_host(buffer) != 1 : is_from_service(buffer, tables->service))
-    return let_out(buffer, true);
+  if (is_reset(buffer) ? hover_is_for_this_host(buffer) != 1
+                       : is_held(tables->service, address_at(buffer, ethernet_size, End::source)))
+    return final_verdict(let_out(buffer, *tables, Origin::process));
   vouch_for_checksum(buffer);
   return send_inward(buffer);
 }
-
-// On the loopback, into which the kernel routes the host's own calls to a service's address.
-HOVER_PROGRAM(hover_gate_call) { return hover::route_own_call(buffer); }
-
-// On the other devices that lead to routers.
-HOVER_PROGRAM(hover_gate_side) { return hover::take_from_side(buffer); }
-
-// On the devices that may lead to containers.
-HOVER_PROGRAM(hover_gate_box) { return hover::route_guest_call(buffer); }
 
 // Where segments come out of the merger. They go back to the fleet's device.
 HOVER_PROGRAM(hover_gate_merged) {

@@ -4,7 +4,7 @@
 
 #include "bpf/gate/action.hpp"
 #include "bpf/gate/containers/side_doors.hpp"
-#include "bpf/gate/own_calls/guest_calls.hpp"
+#include "bpf/gate/own_calls/own_calls.hpp"
 #include "bpf/gate/services.hpp"
 #include "packet/tcp/socket_knock.hpp"
 
@@ -52,7 +52,6 @@ HOVER_STEP(judge_stranger) {
 }
 
 HOVER_STEP(screen_syn) {
-  if (is_own_guests(work.in.packet)) work.socket.listener = Listener::none;
   const auto* local = only_value<GateLocal>(&local_map);
   uint32_t source = 0;
   if (local == nullptr || !read_bytes(buffer, ethernet_size + 12, &source, sizeof source)) return 0;
@@ -139,6 +138,7 @@ struct ByStep {
   Work& work;
 
   HOVER_INLINE void answer_syn() const {
+    if (judge_own_call(buffer, work) == 1) return;
     screen_syn(buffer, work);
     judge_syn(buffer, work);
     witness_syn(buffer, work);
@@ -236,19 +236,14 @@ HOVER_INLINE bool is_for_a_vlan(const __sk_buff* buffer) {
   return buffer->vlan_present != 0 && buffer->vlan_tci % 4096 != 0;
 }
 
-// It may be a reply to one of the host's own calls.
-HOVER_INLINE int take_untunnelled(__sk_buff* buffer) {
-  return buffer->ifindex != loopback_index && hover_take_reply(buffer) == TC_ACT_REDIRECT ? TC_ACT_REDIRECT : not_ours;
-}
-
 // Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
 HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
   if (buffer->tc_index == from_process) take_from_process(buffer);
   if (buffer->pkt_type != PACKET_HOST || is_for_a_vlan(buffer)) return not_ours;
-  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->gso_size != 0) return take_untunnelled(buffer);
+  if (buffer->protocol != __builtin_bswap16(ethertype_ipv4) || buffer->gso_size != 0) return not_ours;
   const Frame frame = reach(buffer, tunnelled_at);
   const uint8_t* outer = frame.begin + ethernet_size;
-  if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return take_untunnelled(buffer);
+  if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return not_ours;
   if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return hover_answer_knock(buffer);
   if (buffer->ifindex == loopback_index) return send_inward(buffer);  // From a balancer on this host.
   // An endpoint's node has looked at the source.
@@ -331,12 +326,9 @@ HOVER_INLINE int take_in(__sk_buff* buffer) {
   if (const int action = is_merged ? TC_ACT_OK : open_tunnel(buffer, *gate.tables, label); action != TC_ACT_OK)
     return action;
 
-  auto* desk = only_value<Desk>(&desk_map);
-  if (desk == nullptr || !desk->is_taken.replace(0, 1)) return drop(Drop::queue_full);
-  desk->work = {};
-  const int action = is_merged ? take_merged(buffer, desk->work) : take_tunnelled(buffer, gate, label, desk->work);
-  desk->is_taken.set(0);
-  return action;
+  return at_desk(TC_ACT_SHOT, [&](Work& work) __attribute__((always_inline)) {
+    return is_merged ? take_merged(buffer, work) : take_tunnelled(buffer, gate, label, work);
+  });
 }
 
 }  // namespace hover

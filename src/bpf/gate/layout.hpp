@@ -40,10 +40,9 @@ struct GateLocal {
   PassedSyns passed_syns;
   Shared<uint32_t> has_shrunk_buffers;  // The programs set it. See buffer_floor.hpp.
 
-  Shared<bool>
-      forwards_guests[2];  // The host forwards IPv4 or IPv6 for containers, and lets marks pass its local table.
-  Shared<uint32_t> other_ways[way_cells];  // The devices that lead to no container, each at its index's low bits.
-  Shared<uint32_t> mixed_ways[way_cells];  // Those that may lead to containers or to a router, likewise.
+  // The programs set these two. See own_calls.hpp.
+  Shared<bool> has_own_calls;
+  Shared<bool> has_routed_guests;  // A container that is not masqueraded has called this backend.
 
   // See merger.hpp.
   Shared<uint32_t> has_uploads;  // The programs set it.

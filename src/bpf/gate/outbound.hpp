@@ -3,7 +3,7 @@
 #pragma once
 
 #include "bpf/gate/action.hpp"
-#include "bpf/gate/own_calls/guest_calls.hpp"
+#include "bpf/gate/own_calls/own_calls.hpp"
 #include "bpf/gate/reply.hpp"
 #include "bpf/gate/services.hpp"
 #include "bpf/gate/tcp/probe.hpp"
@@ -21,14 +21,6 @@ HOVER_STEP(screen_reset) {
     return closed_record.fits({Proof::quoted_seq, work.in.packet.seq});
   };
   return gate.closed_records(work.in.hash).find(work.in.hash, is_its) != nullptr ? TC_ACT_OK : drop(Drop::no_owner);
-}
-
-// For the host's answer to a caller that has come round the gate. Returns TC_ACT_REDIRECT for a stray, whose half-open
-// socket and firewall entry would hold its next SYN here too. `work.judgement.segment` then ends both.
-HOVER_STEP(screen_syn_ack) {
-  if (answers_stray_guest(buffer, work) == 0) return note_unplaced(work.in.hash), TC_ACT_OK;
-  work.judgement.segment = {.seq = work.in.packet.ack, .flags = tcp::rst};
-  return drop(Drop::not_service), TC_ACT_REDIRECT;
 }
 
 // Views the socket that sent a segment, if that is open, and puts both into the client's numbers.
@@ -95,18 +87,16 @@ HOVER_STEP(parse_fragment) {
   return static_cast<int>(fault);
 }
 
-// None unless the frame holds an IP packet.
-HOVER_INLINE Address source_of(__sk_buff* buffer) {
-  const Frame frame = reach(buffer, ethernet_size + 24);
-  const uint8_t* ip = frame.begin + ethernet_size;
-  if (buffer->protocol == __builtin_bswap16(ethertype_ipv4))
-    return ip + 16 <= frame.end ? Address::from_ipv4(ip + 12) : Address{};
-  const bool is_ipv6 = buffer->protocol == __builtin_bswap16(ethertype_ipv6) && ip + 24 <= frame.end;
-  return is_ipv6 ? Address::from_ipv6(ip + 8) : Address{};
-}
+enum class End : uint8_t { source, destination };
 
-HOVER_INLINE bool is_from_service(__sk_buff* buffer, const Service& by_default) {
-  return is_held(by_default, source_of(buffer));
+// Of the IP packet that starts at `at`. None if there is no such packet.
+HOVER_INLINE Address address_at(__sk_buff* buffer, uint32_t at, End end) {
+  const Frame frame = reach(buffer, at + 40);
+  const uint8_t* ip = frame.begin + at;
+  if (buffer->protocol == __builtin_bswap16(ethertype_ipv4))
+    return ip + 20 <= frame.end ? Address::from_ipv4(ip + (end == End::source ? 12 : 16)) : Address{};
+  const bool is_ipv6 = buffer->protocol == __builtin_bswap16(ethertype_ipv6) && ip + 40 <= frame.end;
+  return is_ipv6 ? Address::from_ipv6(ip + (end == End::source ? 8 : 24)) : Address{};
 }
 
 // For a packet of the process's, which has no IP options. It may reset the clients of any service of the fleet.
@@ -121,11 +111,11 @@ HOVER_INLINE bool is_reset(__sk_buff* buffer) {
 // For a reset of the process's. The host may itself have called a backend whose heir it is. Returns 1 or 0.
 // NOLINTNEXTLINE(misc-definitions-in-headers)
 extern "C" [[gnu::noinline]] int hover_is_for_this_host(__sk_buff* buffer) {
-  detail::PlainSegment reset;
+  const Address client = address_at(buffer, ethernet_size, End::destination);
   alignas(8) bpf_fib_lookup route{};
   const GateTables* tables = find_tables();
-  if (tables == nullptr || tables->router_count != 0 || !detail::read_plain_segment(buffer, reset)) return 0;
-  return find_way_to_client(buffer, *tables, reset.destination, {}, route) == BPF_FIB_LKUP_RET_NOT_FWDED ? 1 : 0;
+  if (tables == nullptr || tables->router_count != 0) return 0;
+  return find_way_to_client(buffer, *tables, client, {}, route) == BPF_FIB_LKUP_RET_NOT_FWDED ? 1 : 0;
 }
 
 HOVER_STEP(place_outbound) {
@@ -140,7 +130,22 @@ HOVER_STEP(send_outbound) {
   return send_to_client(buffer, *gate.tables, routed_as(work.in.packet), work.in.hash, work.longest);
 }
 
-HOVER_INLINE int send_either_way(__sk_buff* buffer, Work& work) {
+HOVER_STEP(send_unchanged) { return send(buffer, work.in.packet.destination, work.in.hash); }
+
+// Where a packet from the service has met the gate.
+enum class Origin : uint8_t {
+  process,   // It is finished already.
+  detour,    // A rule has routed it into the gate's device.
+  in_place,  // The kernel has routed it to the device that it is to leave by.
+};
+
+inline constexpr int stays = TC_ACT_PIPE;  // The packet goes on by the device that it is at.
+
+HOVER_INLINE int send_bare(__sk_buff* buffer, Work& work, Origin origin) {
+  return origin == Origin::in_place ? stays : send_unchanged(buffer, work);
+}
+
+HOVER_INLINE int send_either_way(__sk_buff* buffer, const GateTables& tables, Work& work, Origin origin) {
   const Packet& packet = work.in.packet;
   if (packet.kind == PacketKind::segment)
     work.longest = buffer->gso_size != 0 ? packet.payload_at + buffer->gso_size : packet.length;
@@ -149,10 +154,12 @@ HOVER_INLINE int send_either_way(__sk_buff* buffer, Work& work) {
     count(&GateCounts::returned, segments);
     count(&GateCounts::returned_bytes, packet.length + (segments - 1) * packet.payload_at);
   }
-  if (must_go_directly(buffer, work) == 1) return send_to_guest(buffer, work);
+  const bool wraps = tables.router_count != 0;
+  if ((wraps || has_relays()) && is_for_routed_guest(buffer, work) == 1) return send_bare(buffer, work, origin);
   note_if_repeated(buffer, work);
   const int action = relay_if_need_be(buffer, work);
-  return action != not_ours ? action : send_outbound(buffer, work);
+  if (action != not_ours) return action;
+  return origin == Origin::in_place && !wraps ? stays : send_outbound(buffer, work);
 }
 
 // TCP sees only the MTU of the gate's device, so it is told of a narrower way out as a router would tell it.
@@ -172,47 +179,75 @@ HOVER_INLINE bool may_leave(const Packet& packet, bool is_the_gates) {
   return packet.kind != PacketKind::too_big && !packet.opens() && (is_the_gates || !is_reply_probe(packet));
 }
 
-// Another host's reply to a guest is routed here if a firewall has replaced its mark.
-HOVER_INLINE bool is_reply_to_guest(__sk_buff* buffer, bool is_the_gates) {
-  return !is_the_gates && buffer->ingress_ifindex != 0 && hover_is_for_guest(buffer) == 1;
+// Returns 1 for a packet that is for a container of this host, and that the gate has no part in: another backend's
+// reply, or this one's after the host's NAT.
+HOVER_STEP(is_in_transit) {
+  const Packet& packet = work.in.packet;
+  if (is_probe(packet.outbound_flow()) || is_reply_probe(packet)) return 0;
+  if (buffer->ingress_ifindex != 0) return 1;
+  const bpf_sock* sender = buffer->sk;
+  if (packet.kind != PacketKind::segment || sender == nullptr || sender->dst_port == 0) return 0;
+  // A socket that is being closed forgets its own end, and so only the far one is compared.
+  return is_connected_to(*sender, packet.destination) && is_held(gate.tables->service, packet.source) ? 0 : 1;
 }
 
-// `stamped` says that the gate's process made the packet, and it is finished.
-HOVER_INLINE int let_out(__sk_buff* buffer, bool stamped) {
-  Work work;
+// Returns TC_ACT_OK if the host's packet is ready to leave, and otherwise its verdict.
+HOVER_INLINE int finish_reply(__sk_buff* buffer, Work& work) {
   const Packet& packet = work.in.packet;
+  if (packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
+  if (is_probe(packet.outbound_flow()))
+    return take_probe_answer(buffer, work) == TC_ACT_OK ? answer_host(buffer, work) : lost;
+  if (packet.kind != PacketKind::segment) return TC_ACT_OK;
+  const int viewed = view_sender(buffer, work);
+  if (viewed == TC_ACT_REDIRECT && take_late_answer(buffer, work) == TC_ACT_OK) return answer_host(buffer, work);
+  if (viewed != TC_ACT_OK) return lost;
+  if (packet.has(tcp::syn)) note_unplaced(work.in.hash);  // Its caller has come round the gate.
+  return stamp_segment(buffer, work) == TC_ACT_OK ? TC_ACT_OK : lost;
+}
+
+HOVER_INLINE int pass_out(__sk_buff* buffer, const GateTables& tables, Work& work, Origin origin) {
+  const Packet& packet = work.in.packet;
+  const bool is_the_gates = origin == Origin::process;
+  // The device's own neighbour discovery is no loss.
+  const bool is_foreign =
+      origin == Origin::detour && !is_held(tables.service, address_at(buffer, ethernet_size, End::source));
   auto fault = static_cast<Drop>(parse_plain(buffer, work));
   if (fault == Drop::none && packet.kind == PacketKind::fragment)
     fault = static_cast<Drop>(parse_fragment(buffer, work));
-  if (fault != Drop::none) return lose(fault);
-  if (!may_leave(packet, stamped)) return lose(Drop::not_service);
-  if (is_reply_to_guest(buffer, stamped)) return send_to_guest(buffer, work);
+  if (fault != Drop::none) return is_foreign ? lost : lose(fault);
+  if (!is_the_gates && is_in_transit(buffer, work) == 1) return send_bare(buffer, work, origin);
+  if (is_foreign) return lost;
+  if (!may_leave(packet, is_the_gates)) return lose(Drop::not_service);
   place_outbound(buffer, work);
-  if (!stamped && packet.has(tcp::syn) && read_syn_ack(buffer, work) != TC_ACT_OK) return lost;
-  if (!stamped && is_probe(packet.outbound_flow()))
-    return take_probe_answer(buffer, work) == TC_ACT_OK ? answer_host(buffer, work) : lost;
   const uint32_t kernels_seq = packet.seq;
-  if (!stamped && packet.kind == PacketKind::segment) {
-    const int viewed = view_sender(buffer, work);
-    if (viewed == TC_ACT_REDIRECT && take_late_answer(buffer, work) == TC_ACT_OK) return answer_host(buffer, work);
-    if (viewed != TC_ACT_OK) return lost;
-    if (packet.has(tcp::syn) && screen_syn_ack(buffer, work) != TC_ACT_OK) return answer_host(buffer, work);
-    if (stamp_segment(buffer, work) != TC_ACT_OK) return lost;
-  }
-  int action = send_either_way(buffer, work);
-  if (action < 0) {
-    work.room = -action;
-    work.in.packet.seq = kernels_seq;
-    action = refuse_as_too_big(buffer, work);
-  }
-  return action == TC_ACT_REDIRECT ? action : lost;
+  if (const int action = is_the_gates ? TC_ACT_OK : finish_reply(buffer, work); action != TC_ACT_OK) return action;
+  const int action = send_either_way(buffer, tables, work, origin);
+  if (action >= 0) return action;
+  work.room = -action;
+  work.in.packet.seq = kernels_seq;
+  return refuse_as_too_big(buffer, work);
 }
 
-// A TUN device's packets have no link header. The kernel fills in this blank one as it sends the frame.
-HOVER_INLINE bool add_link_header(__sk_buff* buffer) {
-  const auto ethertype = static_cast<uint16_t>(buffer->protocol);
-  return call<long>(BPF_FUNC_skb_change_head, buffer, ethernet_size, 0ULL) == 0 &&
-         call<long>(BPF_FUNC_skb_store_bytes, buffer, ethernet_size - 2, &ethertype, sizeof ethertype, 0ULL) == 0;
+// For a frame from one of the services' addresses. Returns TC_ACT_REDIRECT, `stays` or `lost`.
+HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, Origin origin) {
+  const int action =
+      at_desk(lost, [&](Work& work) __attribute__((always_inline)) { return pass_out(buffer, tables, work, origin); });
+  return action == TC_ACT_REDIRECT || (action == stays && origin == Origin::in_place) ? action : lost;
+}
+
+// For whatever leaves by one of the host's own devices. The IP packet starts at `at`.
+HOVER_INLINE int guard_exit(__sk_buff* buffer, uint32_t at) {
+  const GateTables* tables = find_tables();
+  if (tables == nullptr || buffer->tc_index == released) return not_ours;
+  if (is_held(tables->service, address_at(buffer, at, End::source))) {
+    if (at == 0 && !add_link_header(buffer)) return lost;
+    if (const int action = let_out(buffer, *tables, Origin::in_place); action != stays) return action;
+    buffer->tc_index = released;  // It may meet the gate again, as on a VLAN's lower device.
+    return at == 0 ? call<int>(BPF_FUNC_redirect, buffer->ifindex, 0ULL) : not_ours;
+  }
+  if (!is_held(tables->service, address_at(buffer, at, End::destination))) return not_ours;
+  return at_desk(lost,
+                 [&](Work& work) __attribute__((always_inline)) { return route_own_call(buffer, at, *tables, work); });
 }
 
 }  // namespace hover

@@ -30,8 +30,7 @@ inline constexpr uint32_t tunnelled_at = datagram_at + label_size;
 inline constexpr uint32_t from_process = released + 1;
 inline constexpr uint32_t merging =
     released + 2;  // It has been judged and unwrapped, and is on its way through the merger.
-inline constexpr uint32_t homeward = released + 7;  // A reply on its way to the loopback. See fetch_own_route().
-inline constexpr uint32_t counted = released + 8;   // Arrivals has it, so a copy that comes in again is not counted.
+inline constexpr uint32_t counted = released + 8;  // Arrivals has it, so a copy that comes in again is not counted.
 inline constexpr uint32_t usual_headers_size = 40 + 60;
 
 // All that is known of one frame.
@@ -44,6 +43,7 @@ struct Work {
   uint64_t now_us = 0;
   uint16_t room = 0;          // On the way out, for a packet that is too long.
   uint16_t segment_size = 0;  // On the way out, that of the client's full segments.
+  bool is_own_call = false;   // On the way in, a SYN that the host has sent itself.
   uint32_t overshoot = 0;     // On the way in, for a segment that starts this far beyond a spliced socket's window.
   uint32_t longest = 0;       // On the way out, the size of the longest packet that a segment will be cut into.
 };
@@ -55,7 +55,7 @@ struct KnownRoute {
   bpf_fib_lookup route;
 };
 
-// Where a core keeps its work on a frame that has come in, so that the steps have the stack.
+// Where a core keeps its work on a frame, so that the steps have the stack.
 struct Desk {
   Work work;
   Shared<uint32_t> is_taken;     // A real-time kernel may begin a second frame on the core before the first is done.
@@ -113,6 +113,19 @@ HOVER_INLINE int drop(Drop reason) {
 inline constexpr int lost = TC_ACT_STOLEN;
 
 HOVER_INLINE int lose(Drop reason) { return drop(reason), lost; }
+
+// A filter's last word on the way out. tcx would take `lost` for "go on". A redirect to no device is as quiet.
+HOVER_INLINE int final_verdict(int action) { return action == lost ? call<int>(BPF_FUNC_redirect, 0, 0ULL) : action; }
+
+// Gives `task` the core's Work, cleared. `if_taken` is the verdict if there is none to give.
+HOVER_INLINE int at_desk(int if_taken, auto task) {
+  auto* desk = only_value<Desk>(&desk_map);
+  if (desk == nullptr || !desk->is_taken.replace(0, 1)) return drop(Drop::queue_full), if_taken;
+  desk->work = {};
+  const int action = task(desk->work);
+  desk->is_taken.set(0);
+  return action;
+}
 
 // NOLINTNEXTLINE(misc-definitions-in-headers)
 extern "C" [[gnu::noinline]] int hover_seek_timestamp(__sk_buff* buffer, WorkWords* words, uint32_t at) {

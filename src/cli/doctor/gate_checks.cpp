@@ -1,10 +1,8 @@
 #include "cli/doctor/gate_checks.hpp"
 
 #include <fmt/ranges.h>
-#include <ifaddrs.h>
-#include <netinet/in.h>
 
-#include <memory>
+#include <algorithm>
 #include <set>
 
 #include "daemon/gate/host/preflight.hpp"
@@ -12,6 +10,7 @@
 #include "fleet/messages/checkup.hpp"
 #include "os/fd.hpp"
 #include "os/net/host_facts.hpp"
+#include "os/net/rules.hpp"
 #include "os/net/traffic_control.hpp"
 
 namespace hover {
@@ -38,28 +37,14 @@ void require_both_filters(const std::string& name, unsigned device) {
   if (!has_filter(device, Side::egress)) report_missing(name + " has no egress filter");
 }
 
-bool is_own_ipv6(const Address& address) {
-  ifaddrs* first = nullptr;
-  checked(getifaddrs(&first), "list this host's addresses");
-  const std::unique_ptr<ifaddrs, decltype(&freeifaddrs)> owner(first, freeifaddrs);
-  for (const ifaddrs* entry = first; entry != nullptr; entry = entry->ifa_next) {
-    const auto* own = reinterpret_cast<const sockaddr_in6*>(entry->ifa_addr);
-    if (own != nullptr && own->sin6_family == AF_INET6 && Address::from_ipv6(own->sin6_addr.s6_addr) == address) {
-      return true;
-    }
-  }
-  return false;
-}
-
 void require_capture(const Address& address) {
-  const Ipv4 ipv4{load32(address.data())};
-  if (address.is_ipv4() ? !device_with(ipv4) : !is_own_ipv6(address)) {
-    report_missing(fmt::format("this host lacks the address {}", address));
-  }
-  const auto route = address.is_ipv4() ? route_to(any_client, ipv4) : route_to_ipv6_clients(address);
-  if (!route || route->device != gate_device) {
+  const auto is_its = [&](const Rule& rule) {
+    return rule.table == gate_routing_table && rule.source == address && rule.jumps_to == 0;
+  };
+  if (std::ranges::none_of(list_rules(), is_its))
     report_missing(fmt::format("no rule sends what comes from {} into {}", address, gate_device));
-  }
+  if (!route_to_address(address, address).value_or(RouteFacts{}).local)
+    report_missing(fmt::format("this host lacks the address {}", address));
 }
 
 }  // namespace

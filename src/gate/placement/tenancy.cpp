@@ -15,14 +15,6 @@ bool has_port(const ServiceEntry& service, uint16_t port) {
   return std::ranges::count(service.listeners, port, &ServiceListener::port) != 0;
 }
 
-bool names_another_pool(const Services& services, const std::string& pool) {
-  const auto is_shared = [&](const ServiceListener& listener) {
-    return std::ranges::any_of(listener.split, [&](const PoolShare& share) { return share.pool != pool; });
-  };
-  return std::ranges::any_of(services,
-                             [&](const auto& service) { return std::ranges::any_of(service.listeners, is_shared); });
-}
-
 // The cache does not say at which address a handshake began, and one that it has lost may be as old as any.
 uint64_t age_of_oldest_handshake_ms(const GateView& gate, uint64_t clock_ms) {
   if (clock_ms < gate.tables->unsure_until_ms.get()) return cookie_lifetime_ms;
@@ -50,19 +42,14 @@ Tenancy::Tenancy(const GateView& gate, Host& host) : gate_(gate), table_(*gate.s
   }
 }
 
-void Tenancy::follow(const SharedServices& services, const std::string& pool, bool is_active, bool is_cut_off) {
-  const bool is_cut_news = std::exchange(is_cut_off_, is_cut_off) != is_cut_off;
-  if (services != services_ || pool != pool_ || is_active != is_active_) {
+void Tenancy::follow(const SharedServices& services, const std::string& pool) {
+  if (services != services_ || pool != pool_) {
     services_ = services;
     pool_ = pool;
-    is_active_ = is_active;
     doors_ = doors_of(*services, pool);
     list_known(*services);
     choose_addresses(*services);
-    host_.route_own_calls(far_doors());
     is_settled_ = false;
-  } else if (is_cut_news && services_) {
-    host_.route_own_calls(far_doors());
   }
   if (is_settled_) return;
   publish_addresses();
@@ -105,27 +92,6 @@ void Tenancy::choose_addresses(const Services& services) {
   table_.has_last_port = has_last_port || (table_.has_last_port && (services.size() > 1 || !leftovers_.empty()));
   by_default.ipv4 = first.ipv4;
   by_default.ipv6 = first.ipv6;
-}
-
-std::vector<FarDoor> Tenancy::far_doors() const {
-  const auto has_parts = [&](const PoolShare& share) { return share.pool == pool_ && share.parts != 0; };
-  const HeldAddresses held(gate_);
-  const bool has_other_pools = names_another_pool(*services_, pool_);
-  std::vector<FarDoor> far;
-  for (const ServiceEntry& service : *services_) {
-    for (const Address& address : {service.ipv4, service.ipv6}) {
-      if (!contains(needed_, address) && !held.contains(address)) continue;
-      for (const ServiceListener& listener : service.listeners) {
-        const bool is_open_here = std::ranges::any_of(
-            doors_, [&](const PoolDoor& at) { return at.address == address && at.door.port == listener.port; });
-        const bool has_share =
-            is_open_here && !(is_cut_off_ && has_other_pools) && std::ranges::any_of(listener.split, has_parts);
-        if (!has_share || !is_active_ || has_other_pools)
-          far.push_back({address, listener.port, is_open_here, has_share});
-      }
-    }
-  }
-  return far;
 }
 
 void Tenancy::publish_addresses() {

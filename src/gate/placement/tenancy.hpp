@@ -10,8 +10,7 @@ namespace hover {
 // Decides which services' addresses the host has, and at which doors it takes new connections, and keeps both in the
 // gate's tables. An address comes before its doors open, and stays for as long as anyone may be connected there: by a
 // socket, or by a handshake whose last ACK has yet to come. So a listener or a backend that changes pool breaks no
-// connection (journal/one-gate-many-services.md). It also says which of the host's own calls to those addresses are for
-// other backends.
+// connection (journal/one-gate-many-services.md).
 //
 // Call follow() at each tick, and give it every socket dump.
 class Tenancy {
@@ -21,8 +20,7 @@ class Tenancy {
 
   Tenancy(const GateView& gate, Host& host);
 
-  // `is_cut_off` says that the gate may have missed a split.
-  void follow(const SharedServices& services, const std::string& pool, bool is_active = true, bool is_cut_off = false);
+  void follow(const SharedServices& services, const std::string& pool);
   void finish_socket_dump(const SocketDump& socket_dump, Instant now);
   // Whether a door waits for another address to give up its place.
   [[nodiscard]] bool needs_socket_dump() const { return lacking_places() != 0; }
@@ -41,7 +39,6 @@ class Tenancy {
   void choose_addresses(const Services& services);
   void publish_addresses();
   void publish_doors();
-  [[nodiscard]] std::vector<FarDoor> far_doors() const;
   [[nodiscard]] size_t lacking_places() const;
 
   GateView gate_;
@@ -49,8 +46,6 @@ class Tenancy {
   Host& host_;
   SharedServices services_;
   std::string pool_;
-  bool is_active_ = false;
-  bool is_cut_off_ = false;
   std::vector<PoolDoor> doors_;
   std::vector<Address> needed_;
   std::vector<Leftover> leftovers_;

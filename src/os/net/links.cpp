@@ -12,6 +12,7 @@
 #include <fstream>
 
 #include "os/fd.hpp"
+#include "os/net/host_facts.hpp"
 #include "os/net/netlink.hpp"
 
 namespace hover {
@@ -65,6 +66,14 @@ const Link* find_link(std::span<const Link> links, std::string_view name) {
 
 void set_sysctl(const std::string& path, long value) {
   if (!(std::ofstream("/proc/sys/" + path) << value << std::flush)) fail("set /proc/sys/" + path);
+}
+
+void ensure_sysctl(const std::string& path, long value) {
+  if (sysctl_value(path) != value) set_sysctl(path, value);
+}
+
+std::string device_setting(std::string_view family, std::string_view device, std::string_view name) {
+  return fmt::format("net/{}/conf/{}/{}", family, device, name);
 }
 
 uint64_t namespace_id() {

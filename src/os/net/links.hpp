@@ -32,6 +32,10 @@ struct Link {
 
 // Sets /proc/sys/`path`. Throws Error if it cannot.
 void set_sysctl(const std::string& path, long value);
+// The same, but only if it is not so already. A container's may be read-only, and right.
+void ensure_sysctl(const std::string& path, long value);
+// The path of one of a device's settings. `family` is "ipv4" or "ipv6".
+[[nodiscard]] std::string device_setting(std::string_view family, std::string_view device, std::string_view name);
 
 // Names this network namespace. No other of this boot has the same.
 [[nodiscard]] uint64_t namespace_id();

@@ -1,6 +1,10 @@
 #include "os/net/netlink.hpp"
 
+#include <linux/netfilter/nfnetlink.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
+
+#include <array>
 
 #include "os/sockets/fuse.hpp"
 #include "os/wait.hpp"
@@ -20,6 +24,12 @@ const nlattr* find_attribute(const void* attributes, size_t size, uint16_t type)
 
 const nlattr* find_nested(const nlattr* nest, uint16_t type) {
   return nest == nullptr ? nullptr : find_attribute(mnl_attr_get_payload(nest), mnl_attr_get_payload_len(nest), type);
+}
+
+Address address_in(const nlattr* attribute, size_t from) {
+  if (attribute == nullptr) return {};
+  const uint8_t* bytes = static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)) + from;
+  return mnl_attr_get_payload_len(attribute) - from == 4 ? Address::from_ipv4(bytes) : Address::from_ipv6(bytes);
 }
 
 Netlink::Netlink(int bus) : socket_(mnl_socket_open2(bus, SOCK_CLOEXEC), mnl_socket_close), buffer_(32'768) {
@@ -43,6 +53,25 @@ int Netlink::finish(const Visitor& visit) {
     status = mnl_cb_run(buffer_.data(), size, serial_, 0, visit ? call : nullptr, const_cast<Visitor*>(&visit));
   } while (status == MNL_CB_OK && many_answers);
   return status == MNL_CB_ERROR ? errno : 0;
+}
+
+int Netlink::finish_as_batch(uint16_t subsystem) {
+  struct Bracket {
+    nlmsghdr header;
+    nfgenmsg body;
+  };
+  const auto bracket = [&](uint16_t type) {
+    return Bracket{{.nlmsg_len = sizeof(Bracket), .nlmsg_type = type, .nlmsg_flags = NLM_F_REQUEST},
+                   {.res_id = htons(subsystem)}};
+  };
+  Bracket opening = bracket(NFNL_MSG_BATCH_BEGIN);
+  Bracket closing = bracket(NFNL_MSG_BATCH_END);
+  auto* message = reinterpret_cast<nlmsghdr*>(buffer_.data());
+  const std::array parts{iovec{&opening, sizeof opening}, iovec{message, message->nlmsg_len},
+                         iovec{&closing, sizeof closing}};
+  checked(writev(mnl_socket_get_fd(socket_.get()), parts.data(), parts.size()), "send to netlink");
+  checked(mnl_socket_recvfrom(socket_.get(), buffer_.data(), buffer_.size()), "read from netlink");
+  return -header_of<nlmsgerr>(*message).error;
 }
 
 bool Netlink::send_before(iovec bytes, Instant until) {

@@ -8,12 +8,16 @@
 
 #include "fleet/base/time.hpp"
 #include "os/fd.hpp"
+#include "packet/address.hpp"
 
 namespace hover {
 
 // The attribute of this type among those in `size` bytes, or null.
 [[nodiscard]] const nlattr* find_attribute(const void* attributes, size_t size, uint16_t type);
 [[nodiscard]] const nlattr* find_nested(const nlattr* nest, uint16_t type);
+
+// The one that starts so many bytes into the attribute. None if that is null.
+[[nodiscard]] Address address_in(const nlattr* attribute, size_t from = 0);
 
 // Of a message whose fixed part is a `Header`.
 template <typename Header>
@@ -45,6 +49,9 @@ class Netlink {
 
   // Sends the request and shows `visit` each answer. Returns 0 or the kernel's error number.
   [[nodiscard]] int finish(const Visitor& visit = {});
+
+  // The same for a change that a part of netfilter takes only as a transaction. It must ask for an acknowledgement.
+  [[nodiscard]] int finish_as_batch(uint16_t subsystem);
 
   // Sends requests that are numbered from zero, in one system call. Only the last may ask for an acknowledgement, and
   // it must. Returns 0 or the kernel's error number for each. None is sent from `until` on, however long this thread is

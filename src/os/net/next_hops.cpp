@@ -8,11 +8,6 @@
 namespace hover {
 namespace {
 
-Address address_in(const nlattr* attribute, size_t from = 0) {
-  const uint8_t* bytes = static_cast<const uint8_t*>(mnl_attr_get_payload(attribute)) + from;
-  return mnl_attr_get_payload_len(attribute) - from == 4 ? Address::from_ipv4(bytes) : Address::from_ipv6(bytes);
-}
-
 std::vector<Hop> hops_in(const nlmsghdr& answer, Ipv4 destination) {
   const auto& route = header_of<rtmsg>(answer);
   const nlattr* only_device = find_attribute<rtmsg>(answer, RTA_OIF);

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "os/fd.hpp"
 #include "os/net/routing.hpp"
@@ -85,6 +86,9 @@ SocketDump TcpSockets::list(const HeldAddresses& held, bool with_silences) {
   std::vector<SocketEntry> sockets;
   std::vector<Address> self_called;
   const std::vector<Address> hosts_own = host_addresses();
+  // A call from one of the host's addresses is a container's, after NAT, unless the host has its other end too.
+  std::set<std::pair<uint16_t, uint16_t>> callers;  // Their own ports, and those that they have called.
+  std::vector<std::pair<Address, SocketEntry>> from_host;
   for (const uint8_t family : {AF_INET, AF_INET6}) {
     constexpr uint32_t states = ((1U << BPF_TCP_NEW_SYN_RECV) - 1) & ~(1U << BPF_TCP_LISTEN | 1U << BPF_TCP_CLOSE);
     netlink_.begin(
@@ -96,20 +100,30 @@ SocketDump TcpSockets::list(const HeldAddresses& held, bool with_silences) {
       const Address own = address_in(family, socket.id.idiag_src);
       const Flow flow{address_in(family, socket.id.idiag_dst), ntohs(socket.id.idiag_dport),
                       ntohs(socket.id.idiag_sport), held.called_at(own)};
+      if (held.contains(flow.client)) callers.emplace(flow.service_port, flow.client_port);
       if (!held.contains(own) || is_probe(flow)) return;
+      const SocketEntry entry{flow,
+                              is_live(socket),
+                              has_finished(socket),
+                              has_finished(socket) && still_reads(answer),
+                              with_silences ? silence_in(answer) : 0,
+                              socket.id.idiag_if,
+                              {socket.id.idiag_cookie[0], socket.id.idiag_cookie[1]}};
       if (held.contains(flow.client) || std::ranges::find(hosts_own, flow.client) != hosts_own.end()) {
-        if (is_live(socket) && std::ranges::count(self_called, own) == 0) self_called.push_back(own);
+        from_host.emplace_back(own, entry);
       } else {
-        sockets.push_back({flow,
-                           is_live(socket),
-                           has_finished(socket),
-                           has_finished(socket) && still_reads(answer),
-                           with_silences ? silence_in(answer) : 0,
-                           socket.id.idiag_if,
-                           {socket.id.idiag_cookie[0], socket.id.idiag_cookie[1]}});
+        sockets.push_back(entry);
       }
     });
     if (error != 0) fail("list TCP sockets, which takes the tcp_diag kernel module", error);
+  }
+  for (const auto& [own, entry] : from_host) {
+    const Flow& flow = entry.flow;
+    if (!held.contains(flow.client) && !callers.contains({flow.client_port, flow.service_port})) {
+      sockets.push_back(entry);
+    } else if (entry.live && std::ranges::count(self_called, own) == 0) {
+      self_called.push_back(own);
+    }
   }
   SocketDump socket_dump(std::move(sockets));
   socket_dump.self_called = std::move(self_called);

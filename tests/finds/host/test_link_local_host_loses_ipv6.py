@@ -23,5 +23,5 @@ def test_it_serves_a_shared_ipv6_address(site, trigger):  # noqa: F811
     site.operate(f"backend add {MEDIA} --pool media --wait")
 
     site.operate(f"service add uploads --ipv4 {IPV4} --ipv6 {IPV6} --ports 8443 --pool media")
-    assert comes_true(lambda: IPV6 in site.sh(MEDIA, "ip -6 address show hover0"), 5), "BROKEN: it lacks the address"
+    assert comes_true(lambda: IPV6 in site.sh(MEDIA, "ip -6 route show table 6080"), 5), "BROKEN: it lacks the address"
     assert [call.backend for call in site.calls(PHONES, [IPV6], 8443)] == [MEDIA]

@@ -9,7 +9,6 @@ import pytest
 from site_kit import PORT, STRICT_FIREWALL, TRIGGER, site  # noqa: F401
 from gate_kit import fates
 from hosts import BACKENDS, IPV4, IPV6
-from known import known_issue
 from wire import Call
 
 CHAT, MEDIA, _ = BACKENDS
@@ -35,7 +34,7 @@ def test_bound_calls_outlive_a_split(site, trigger):  # noqa: F811
     assert found == [{"works": 5}] * 2, f"BROKEN: IPv4 and IPv6 calls: {found}"
 
 
-@pytest.mark.parametrize("address", [IPV4, pytest.param(IPV6, marks=known_issue("Service addresses", at="BROKEN"))])
+@pytest.mark.parametrize("address", [IPV4, IPV6])
 def test_a_bound_call_passes_a_reverse_path_check(site, address):  # noqa: F811
     site.start()
     site.start_gate(CHAT)

@@ -18,9 +18,9 @@ def test_a_containers_calls_leave_the_cap_alone(fleet, trigger):  # noqa: F811
     fleet.join(A, options=f"--max-connections {CAP}")
     time.sleep(1)
     calls = {}
-    for _ in range(4):
+    for dials in 5, 5, 5, 40:  # The fleet sends a full backend no call.
         assert fleet.tally(40, host="box" if trigger else A) == {A: 40}
-        calls |= fleet.dial(40, patience_s=0.8)
+        calls |= fleet.dial(dials, patience_s=0.8)
         for phone in [phone for phone, answer in calls.items() if answer != A]:
             phone.close()
             del calls[phone]

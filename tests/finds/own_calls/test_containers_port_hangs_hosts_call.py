@@ -12,7 +12,6 @@ import pytest
 from boxes_kit import add_box, await_address
 from gate_kit import comes_true
 from hosts import IPV4, IPV6
-from known import known_issue
 from routed_kit import SECOND4, TRIGGER, A, B, ask_again, fleet  # noqa: F401
 
 CALLS = 20
@@ -77,7 +76,6 @@ def test_a_hosts_open_calls_outlive_its_getting_the_address(pair, trigger):
     assert found == {B: CALLS}, f"BROKEN: the host's open calls: {found}"
 
 
-@known_issue("Service addresses", at="BROKEN")
 @TRIGGER
 def test_such_calls_hear_a_server_that_speaks_first(pair, trigger):
     calls = call_without_the_address(pair, trigger)

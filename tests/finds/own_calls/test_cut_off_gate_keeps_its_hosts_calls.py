@@ -15,7 +15,6 @@ def test_a_hosts_calls_follow_a_split_while_its_gate_is_cut_off(fleet, trigger):
     fleet.join(A)
     fleet.say(f"backend add {B} --pool green")
     fleet.say("service split default default=100 green=0")
-    eventually(lambda: "proto boot" in fleet.sh(A, "ip -details route show table local dev hover0"), 30)
     eventually(lambda: fleet.tally(5, host=A) == {A: 5}, 30)
     calls = fleet.dial(5, host=A)
     unheard = ", ".join(fleet.controllers + (fleet.balancers if trigger else []))

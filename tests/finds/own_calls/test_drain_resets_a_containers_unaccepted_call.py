@@ -19,11 +19,12 @@ def test_a_containers_connected_call_outlives_a_drain(fleet, trigger):  # noqa: 
     start = "    await asyncio.start"
     fleet.write("/mnt/echo.py", fleet.read("/mnt/echo.py").replace(start, DEFERRING + start))
     fleet.echo(B)
-    fleet.join(A, B)
+    fleet.join(B)
     calls = fleet.sockets("box", 10)
     for call in calls:
         call.settimeout(5)
         call.connect((IPV4, PORT))
+    fleet.join(A)
     if trigger:
         fleet.say(f"backend drain {B}")
     time.sleep(9)

@@ -7,7 +7,6 @@ import time
 
 from clients_kit import fates
 from hosts import IPV4
-from known import known_issue
 from routed_kit import PORT, TRIGGER, A, B, fleet  # noqa: F401
 
 ALIAS, SLOW_PORT, CALLS = "10.96.0.10", PORT + 1, 10
@@ -20,7 +19,6 @@ for _ in range(int(sys.argv[1])):
 """
 
 
-@known_issue("Service addresses")
 @TRIGGER
 def test_a_half_closed_call_gets_its_answer_after_many_short_ones(fleet, trigger):  # noqa: F811
     fleet.start(backends=2, ports=(PORT, SLOW_PORT))

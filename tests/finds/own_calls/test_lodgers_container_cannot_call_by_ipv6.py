@@ -7,14 +7,12 @@ import time
 from boxes_kit import add_box
 from conftest import ROOT, eventually
 from hosts import IPV4, IPV6
-from known import known_issue
 from routed_kit import TRIGGER, A, fleet  # noqa: F401
 
 LODGER = "10.0.1.201"
 CALLS = 10
 
 
-@known_issue("Service addresses")
 @TRIGGER
 def test_a_container_on_a_balancers_host_calls_the_service_during_a_drain(fleet, trigger):  # noqa: F811
     address = IPV6 if trigger else IPV4

@@ -7,13 +7,11 @@ import time
 
 from calls_kit import TRIGGER
 from conftest import eventually
-from known import known_issue
 from wire import wired_lab
 
 PORT = 1883
 
 
-@known_issue("Service addresses")
 @TRIGGER
 def test_a_host_that_has_yet_to_be_added_calls_another_service(tmp_path, trigger):
     with wired_lab(tmp_path / "lab", "--spare-backends", 1) as fleet:

@@ -1,5 +1,5 @@
-"""N27. A container has called its host at a service's address. The host gives that address up, and the container calls
-the fleet from the same port. When the host got the address again, it took that call for its own, and reset it."""
+"""N27. A container has called its host at a service's address. The port goes to another pool, and the container calls
+it from the same port. The host took that call for the earlier one, and reset it."""
 
 import socket
 import struct
@@ -26,15 +26,15 @@ def test_a_containers_call_outlives_the_return_of_its_hosts_address(site):  # no
     site.start_gate(CHAT, ports=[PORT, 8443])
     site.start_gate(MEDIA, ports=[8443])
     add_box(site, MEDIA)
-    first = call()  # No service has that port yet.
+    site.operate(f"service add media --ipv4 {IPV4} --ports 8443 --pool canary")
+    site.operate(f"backend add {MEDIA} --pool canary --wait")
+    first = call()
     assert first.backend == MEDIA
     socket.socket(fileno=first.connection.detach()).close()
 
-    site.operate(f"backend add {MEDIA} --pool canary")
-    await_address(site, MEDIA, False)
-    site.operate(f"service add media --ipv4 {IPV4} --ports 8443 --pool default")
     site.operate(f"backend add {CHAT} --wait")
+    site.operate("service split media default=100 --force")
     second = call()
-    site.operate("service split default default=100 canary=0")
+    site.operate("service split media default=100 canary=0")
     await_address(site, MEDIA, True)
     assert (second.backend, fate(second)) == (CHAT, "works")

@@ -4,12 +4,10 @@ import socket
 import time
 
 import pytest
-from scapy.layers.inet import IP, TCP
 
 from conftest import eventually
 from gate_kit import fates
 from hosts import BACKENDS, BOOT, IPV4, IPV6, PHONES, ipv6_of
-from known import known_issue
 from site_kit import PORT, STRICT_FIREWALL, site  # noqa: F401
 from wire import Call
 
@@ -36,7 +34,7 @@ def start_media(fleet):
 
 
 def await_address(fleet, has):
-    eventually(lambda: fleet.sh(MEDIA, "ip address show hover0").count("/128") == has)
+    eventually(lambda: (IPV6 in fleet.sh(MEDIA, "ip -6 route show table 6080", check=False)) == has)
     time.sleep(1)
 
 
@@ -72,25 +70,6 @@ def test_calls_reach_the_right_pool_and_outlive_every_change(fleet, firewall):
     eventually(lambda: reached(fleet.calls(MEDIA, BOTH)) == {MEDIA})
     assert reached(at_home) == {MEDIA}
     assert fates(calls + at_home) == {"works": len(calls + at_home)}
-
-
-@pytest.mark.parametrize("guests", ["true", "ip link add boxes up type bridge; sysctl net.ipv4.conf.all.forwarding=1"],
-                         ids=["bare", "containers"])
-def test_a_packet_from_the_services_address_is_taken_only_for_an_open_call(fleet, guests):
-    fleet.sh(MEDIA, guests)
-    start_media(fleet)
-    fleet.operate(SHARE)
-    await_address(fleet, 1)
-    [link] = fleet.sockets(CHAT, [socket.AF_PACKET], socket.SOCK_DGRAM, 0)
-    [seen] = fleet.sockets(MEDIA, [socket.AF_INET], socket.SOCK_RAW, socket.IPPROTO_TCP)
-    seen.settimeout(5)
-    mac = bytes.fromhex(fleet.sh(MEDIA, "ip -brief link show eth0").split()[2].replace(":", ""))
-    fleet.sh(CHAT, "kill -9 $(cat /run/gate.pid); tc qdisc del dev eth0 clsact")  # It would stamp the forgeries.
-    for source, flags in (IPV4, "S"), (IPV4, "A"), (IPV4, "R"), (PHONES, "S"):
-        forged = IP(src=source, dst=MEDIA) / TCP(sport=4242, dport=8443, flags=flags)
-        link.sendto(bytes(forged), ("eth0", 0x800, 0, 0, mac))
-    arrivals = (IP(seen.recv(2000)) for _ in range(10_000))
-    assert next(packet.src for packet in arrivals if packet.sport == 4242) == PHONES
 
 
 def add_container(fleet):
@@ -185,19 +164,10 @@ def test_a_routed_containers_calls_outlive_the_gates_process(fleet):
 def test_a_host_with_containers_keeps_its_choice_of_an_ipv6_source(fleet):
     add_container(fleet)
     fleet.sh(MEDIA, "sysctl net.ipv6.conf.all.forwarding=1")
-    eventually(lambda: int(fleet.sh(MEDIA, "sysctl -n net.ipv6.conf.eth0.use_oif_addrs_only")) != 0)
+    time.sleep(0.5)
     fleet.sh(MEDIA, f"""ip address add 2001:db8:77::1/128 dev lo
         ip address change {ipv6_of(MEDIA)}/64 dev eth0 preferred_lft 0""")
     eventually(lambda: "src 2001:db8:77::1" in fleet.sh(MEDIA, f"ip route get {ipv6_of(PHONES)}"))
-
-
-def test_a_firewall_that_clears_marks_sends_no_containers_call_to_the_wrong_pool(fleet):
-    add_container(fleet)
-    fleet.sh(MEDIA, BRIDGE_FILTERS.format(0) + CLEAR_MARKS)
-    [caller] = fleet.sockets("box", [socket.AF_INET])
-    caller.settimeout(2)
-    with pytest.raises(TimeoutError):
-        caller.connect((IPV4, PORT))
 
 
 def test_a_firewall_that_clears_marks_sends_no_containers_call_to_a_pool_without_a_share(fleet):
@@ -206,17 +176,17 @@ def test_a_firewall_that_clears_marks_sends_no_containers_call_to_a_pool_without
     fleet.operate("service split default default=100 media=0")
     fleet.sh(MEDIA, BRIDGE_FILTERS.format(0) + CLEAR_MARKS)
     time.sleep(1)
-    assert {reached_by_container(fleet, address) for address in (IPV4, IPV6)} <= {CHAT, None}
+    assert {reached_by_container(fleet, address) for address in (IPV4, IPV6)} == {CHAT}
 
 
-@pytest.mark.parametrize("in_bridge", [1, pytest.param(0, marks=known_issue("Service addresses", at="BROKEN"))])
+@pytest.mark.parametrize("in_bridge", [1, 0])
 def test_a_containers_call_passes_a_firewall_that_clears_marks(fleet, in_bridge):
     add_container(fleet)
     fleet.sh(MEDIA, BRIDGE_FILTERS.format(in_bridge) + CLEAR_MARKS)
     assert reached_by_container(fleet, IPV4) == CHAT, "BROKEN: the call hung"
 
 
-@pytest.mark.parametrize("uplinks", ["forever", pytest.param("0", marks=known_issue("Service addresses", at="BROKEN"))],
+@pytest.mark.parametrize("uplinks", ["forever", "0"],
                          ids=["preferred", "deprecated"])
 def test_a_containers_ipv6_call_is_masqueraded_by_a_host_with_an_address_on_lo(fleet, uplinks):
     add_container(fleet)

@@ -8,14 +8,12 @@ import pytest
 
 from boxes_kit import add_box
 from hosts import IPV4, PHONES
-from known import known_issue
 from routed_kit import PORT, TRIGGER, A, B, ask, fleet  # noqa: F401
 
 ROUNDS = 8
 CALLS = 5
 
 
-@known_issue("Drains")
 @TRIGGER
 @pytest.mark.parametrize("caller", [A, "box"], ids=["host", "container"])
 def test_no_call_opens_on_a_backend_whose_drain_is_acknowledged(fleet, trigger, caller):  # noqa: F811

@@ -6,11 +6,10 @@ import time
 import pytest
 
 from boxes_kit import add_box
-from known import known_issue
 from routed_kit import A, B, ask_again, fleet  # noqa: F401
 
 
-@pytest.mark.parametrize("is_named", [True, pytest.param(False, marks=known_issue("Service addresses", at="BROKEN"))])
+@pytest.mark.parametrize("is_named", [True, False])
 def test_a_hosts_calls_follow_a_split_that_its_gate_has_missed(fleet, is_named):  # noqa: F811
     """`is_named` says that some service had the other pool before the pause."""
     fleet.start(backends=2)

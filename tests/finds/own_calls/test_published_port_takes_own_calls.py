@@ -4,11 +4,9 @@ they reach that container. In the control the container publishes another port."
 
 from boxes_kit import add_box, await_address
 from hosts import IPV4
-from known import known_issue
 from routed_kit import PORT, TRIGGER, A, B, fleet  # noqa: F401
 
 
-@known_issue("Service addresses", at="BROKEN")
 @TRIGGER
 def test_a_hosts_calls_meet_no_published_port(fleet, trigger):  # noqa: F811
     fleet.start(backends=2)

@@ -6,7 +6,6 @@ import time
 
 from boxes_kit import add_box, await_address
 from hosts import IPV6
-from known import known_issue
 from routed_kit import TRIGGER, A, B, ask_again, fleet  # noqa: F401
 
 CHECK = """nft 'table inet check { chain early { type filter hook prerouting priority 10;
@@ -48,7 +47,6 @@ def test_a_containers_open_calls_outlive_a_split(fleet, trigger):  # noqa: F811
     assert found == {A: 10}, f"BROKEN: the open calls are {dict(found)}"
 
 
-@known_issue("Service addresses", at="BROKEN")
 def test_they_are_answered_if_the_check_leaves_out_the_mark(fleet):  # noqa: F811
     start(fleet, True, CHECK.replace(" . mark", ""))
     found = fleet.tally(10, IPV6, host="box", patience_s=3)

@@ -5,13 +5,11 @@ address, open calls and new ones hang. In the control the container calls the se
 from boxes_kit import add_box, await_address
 from conftest import eventually
 from hosts import IPV4
-from known import known_issue
 from routed_kit import SECOND4, TRIGGER, A, B, ask_again, fleet  # noqa: F401
 
 ALIAS, CALLS = "10.96.0.10", 5
 
 
-@known_issue("Service addresses")
 @TRIGGER
 def test_a_containers_turned_calls_outlive_its_hosts_getting_the_address(fleet, trigger):  # noqa: F811
     called = ALIAS if trigger else IPV4

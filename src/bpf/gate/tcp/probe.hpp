@@ -6,17 +6,19 @@
 
 namespace hover {
 
+HOVER_INLINE bool is_address(const Address& address, const volatile uint32_t& ipv4, const volatile uint32_t* ipv6) {
+  if (address.is_ipv4()) return address.tail >> 32 == ipv4;
+  return address.head == (ipv6[0] | uint64_t{ipv6[1]} << 32) && address.tail == (ipv6[2] | uint64_t{ipv6[3]} << 32);
+}
+
+HOVER_INLINE bool is_connected_to(const volatile bpf_sock& socket, const Address& peer) {
+  return is_address(peer, socket.dst_ip4, socket.dst_ip6);
+}
+
 // Whether NAT has given it other addresses or ports than its socket's. The gate would not find such a socket.
 HOVER_INLINE bool is_translated(const volatile bpf_sock& sender, const Packet& packet) {
-  const auto differs = [](const Address& address, const volatile uint32_t* words) __attribute__((always_inline)) {
-    return address.head != (words[0] | uint64_t{words[1]} << 32) ||
-           address.tail != (words[2] | uint64_t{words[3]} << 32);
-  };
-  if (sender.src_port != packet.source_port || __builtin_bswap16(sender.dst_port) != packet.destination_port)
-    return true;
-  if (!packet.source.is_ipv4())
-    return differs(packet.source, sender.src_ip6) || differs(packet.destination, sender.dst_ip6);
-  return packet.source.tail >> 32 != sender.src_ip4 || packet.destination.tail >> 32 != sender.dst_ip4;
+  return sender.src_port != packet.source_port || __builtin_bswap16(sender.dst_port) != packet.destination_port ||
+         !is_address(packet.source, sender.src_ip4, sender.src_ip6) || !is_connected_to(sender, packet.destination);
 }
 
 // Turns the host's answer into the handshake's next segment.

@@ -8,6 +8,7 @@
 
 #include "bpf/gate/layout.hpp"
 #include "daemon/gate/host/preflight.hpp"
+#include "daemon/gate/host/service_routes.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/net/routing.hpp"
 #include "os/net/traffic_control.hpp"
@@ -127,7 +128,7 @@ SideDoor open_side_door(Ipv4 alias, const Netns& inside, const Netns& node, uint
 }
 
 void clear_namespace() {
-  if (if_nametoindex(gate_device) != 0) DeviceRouting(gate_device).keep_only({}, gate_routing_table);
+  if (if_nametoindex(gate_device) != 0) ServiceRoutes({}, false).remove_others({});
   for (const Link& link : list_links()) {
     if (link.name.starts_with("hover")) {
       remove_device(link.index);

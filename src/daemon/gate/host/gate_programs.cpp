@@ -23,9 +23,8 @@ constexpr const char* notices_map = "hover_notices_1";
 constexpr const char* keepsake_map = "hover_former_1";
 constexpr const char* notes_map = "hover_notes_1";
 constexpr const char* splices_map = "hover_splices_1";
-constexpr std::array socket_maps = {"hover_shifts_1", splices_map,    "hover_ends_1",
-                                    "hover_sizes_1",  "answers_map",  GatePrograms::living_map,
-                                    "hover_guests_1", "hover_nats_1", "hover_brief_1"};
+constexpr std::array socket_maps = {"hover_shifts_1", splices_map,   "hover_ends_1",
+                                    "hover_sizes_1",  "answers_map", GatePrograms::living_map};
 
 std::optional<LoadedMap> find_map(std::span<const uint32_t> programs, const char* name) {
   for (const uint32_t program : programs) {
@@ -63,7 +62,6 @@ void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32
   for (const char* name : socket_maps) {
     if (const auto map = find_map(earlier, name)) object.reuse(name, *map);
   }
-  if (const auto locals = find_map(earlier, GatePrograms::locals_map)) object.reuse(GatePrograms::locals_map, *locals);
   object.set_value_size(GatePrograms::doors_map, sizeof(SideDoors));
   if (const auto doors = find_map(earlier, GatePrograms::doors_map)) object.reuse(GatePrograms::doors_map, *doors);
   object.set_value_size("local_map", sizeof(GateLocal));

@@ -26,13 +26,10 @@ class GatePrograms {
   static constexpr const char* net = "hover_gate_net";
   static constexpr const char* own = "hover_gate_own";
   static constexpr const char* merged = "hover_gate_merged";
-  static constexpr const char* call = "hover_gate_call";
-  static constexpr const char* side = "hover_gate_side";
-  static constexpr const char* box = "hover_gate_box";
+  static constexpr const char* raw = "hover_gate_raw";
   static constexpr const char* door = "hover_gate_door";
   static constexpr const char* tables_map = "hover_tables_2";
   static constexpr const char* doors_map = "hover_doors_1";
-  static constexpr const char* locals_map = "hover_locals_1";
   static constexpr const char* living_map = "hover_living_1";
 
   // It takes over the tables of the first of `earlier` that has any, whatever their size. Those are ids of programs.
@@ -56,7 +53,6 @@ class GatePrograms {
   [[nodiscard]] Tap& tap() const { return *reinterpret_cast<Tap*>(tap_.bytes().data()); }
   [[nodiscard]] GateNotes& notes() const { return *reinterpret_cast<GateNotes*>(notes_.bytes().data()); }
   [[nodiscard]] int living_fd() const { return map_fd(living_map); }
-  [[nodiscard]] int locals_fd() const { return map_fd(locals_map); }
   [[nodiscard]] bool is_loading() const;
   // See is_abandoned(). Call it once an earlier release's filters are replaced, since they may undo it.
   void tend() const { view().tables->is_tended.set(1); }

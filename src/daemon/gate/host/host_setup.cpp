@@ -6,9 +6,11 @@
 
 #include "bpf/frame.hpp"
 #include "daemon/gate/host/source_checks.hpp"
+#include "daemon/gate/upgrade/former_setup.hpp"
 #include "daemon/host_names.hpp"
 #include "gate/placement/held_addresses.hpp"
 #include "os/net/host_facts.hpp"
+#include "os/wait.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover {
@@ -21,25 +23,20 @@ constexpr size_t most_ways_in = 16;
 constexpr Duration rest_between_looks = 5s;
 constexpr Duration longest_between_probes = 1500ms;
 
-void set_own(const char* family, const char* name, long value, const char* device = gate_device) {
-  const std::string setting = fmt::format("net/{}/conf/{}/{}", family, device, name);
-  if (sysctl_value(setting) != value) set_sysctl(setting, value);
-}
-
 // A program can ask for a route only in the name of a device that forwards. Nothing that arrives on this one is
 // forwarded, since its filter takes every packet.
-void allow_route_lookups(const char* family) { set_own(family, "forwarding", 1); }
+void allow_route_lookups(const char* family) { ensure_sysctl(device_setting(family, gate_device, "forwarding"), 1); }
 
 // A firewall's reverse-path check asks for the route that a reply would take, and drops the client's packet if that
 // leads into the gate's device. Only such a check sees routes whose link is down. So the gate's table has better routes
 // by a device that never has a carrier, and its rule passes whoever finds those on to the host's own tables.
 void lay_decoy() {
   if (if_nametoindex(decoy_device) == 0) std::ignore = TunQueue(decoy_device, TunQueue::Lifetime::persistent);
-  set_own("ipv4", "ignore_routes_with_linkdown", 1, decoy_device);
+  ensure_sysctl(device_setting("ipv4", decoy_device, "ignore_routes_with_linkdown"), 1);
   DeviceRouting routing(decoy_device);
   routing.join_group(decoy_group);
   routing.bring_up(least_mtu, 1);
-  routing.outrank_ipv4_default(gate_routing_table);
+  routing.cover_family(true, 1, gate_routing_table);
 }
 
 bool is_among(std::span<const Link> links, const Link& link) {
@@ -111,10 +108,8 @@ HostSetup::Plan HostSetup::plan() const {
     if (const uint32_t device = way.get()) plan.ways_out.insert(device);
   }
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
-  if (gate.tables->service.has_port(UINT16_MAX) || gate.services->has_last_port) plan.ipv6_capture = Capture::own;
-  if (!options_.in_container) plan.far_doors = far_doors_;
-  const auto is_given_up = [&](const FarDoor& door) { return std::ranges::count(plan.addresses, door.address) == 0; };
-  if (plan.far_doors) std::erase_if(*plan.far_doors, is_given_up);
+  plan.has_last_port = gate.tables->service.has_port(UINT16_MAX) || gate.services->has_last_port;
+  plan.has_routed_guests = programs_.local().has_routed_guests.get();
   plan.missed_at = missed_at_;
   return plan;
 }
@@ -124,6 +119,7 @@ HostSetup::Outcome HostSetup::mend(const Plan& plan) {
   try {
     const bool misses_replies = take_stray_replies();
     has_missed_replies_ = has_missed_replies_ || misses_replies;
+    if (plan == plan_ && outcome_.fault.empty()) ufw_.keep(plan.addresses, now());
     // The kernel gives no notice of a change to its cookies.
     if (!changes_.changed() && !misses_replies && plan == plan_ && outcome_.fault.empty() && !syn_cookies_.is_off())
       return outcome_;
@@ -150,9 +146,6 @@ HostSetup::Outcome HostSetup::set_up() {
       device_mtu_ = std::ranges::min(devices, {}, &Link::mtu).mtu;
     }
     open_device();
-    const OwnCalls calls(programs_.locals_fd(), options_.address, plan_.addresses,
-                         options_.in_container ? std::nullopt : plan_.far_doors);
-    calls.announce();
     const bool shares_host = shares_host_with_a_balancer();
     programs_.local().shares_host.set(shares_host);
     attach_filters(devices);
@@ -160,13 +153,15 @@ HostSetup::Outcome HostSetup::set_up() {
     overtake_filters(devices);
     size_device();
     std::ignore = take_stray_replies();
-    diverter_.tend(devices);
-    if (!options_.in_container) attempt(lesser, [&] { carry_own_calls(devices); });
     if (shares_host) attempt(lesser, [&] { hear_own_balancer(devices); });
     if (plan_.ipv4) attempt(faults.ipv4, [&] { unfilter_unnumbered(devices); });
-    route_services(calls, faults, lesser);
+    attempt(lesser, [&] { ufw_.keep(plan_.addresses, now()); });
+    route_services(devices, faults, lesser);
     if (plan_.ipv4) attempt(lesser, lay_decoy);
+    attempt(lesser, [&] { remove_former_setup(options_.pins()); });
     attempt(lesser, [&] { tend_other_devices(devices); });
+    if (plan_.has_routed_guests) attempt(lesser, forward_to_own_sockets);
+    if (forwards_to_own_sockets()) programs_.local().has_routed_guests.set(true);
   });
   const bool whole = faults.general.empty();
   std::vector<std::string> all = faults.all();
@@ -183,36 +178,6 @@ bool HostSetup::shares_host_with_a_balancer() const {
 void HostSetup::hear_own_balancer(std::span<const Link> devices) const {
   for (const Link& device : devices) accept_own_sources(device.name);
   attach({loopback_index, Side::ingress, divert_filter_priority}, GatePrograms::in);
-}
-
-// A guest can be the router of a network behind it. So its kind of device counts only once it has led to a service.
-bool HostSetup::is_uplink(const Link& link) const {
-  return ways_to_services_.contains(link.index) || (likely_ways_out_.contains(link.index) && !may_lead_to_guests(link));
-}
-
-void HostSetup::carry_own_calls(std::span<const Link> devices) {
-  accept_own_sources("lo");
-  ways_to_services_.merge(devices_toward(plan_.addresses));
-  attach({loopback_index, Side::egress, guard_filter_priority}, GatePrograms::call);
-  std::vector<Link> uplinks;
-  std::vector<Link> to_guests;
-  for (const Link& link : list_links()) {
-    const bool is_fleets = is_among(devices, link);
-    if (link.is_ethernet && (is_fleets || is_uplink(link))) {
-      uplinks.push_back(link);
-      if (!is_fleets) attach({link.index, Side::ingress, side_filter_priority}, GatePrograms::side);
-    } else if (may_lead_to_guests(link)) {
-      to_guests.push_back(link);
-      if (default_ways_.contains(link.index))
-        programs_.local().mixed_ways[link.index % GateLocal::way_cells].set(link.index);
-    }
-    if (!is_among(to_guests, link)) programs_.local().other_ways[link.index % GateLocal::way_cells].set(link.index);
-  }
-  for (const Address& service : {plan_.ipv4, plan_.ipv6}) {
-    if (!service) continue;
-    programs_.local().forwards_guests[service.is_ipv4() ? 0 : 1].set(let_marks_pass(service, uplinks, to_guests));
-  }
-  guest_filters_.tend(to_guests);
 }
 
 // Linux keeps a route whose link has died.
@@ -328,37 +293,44 @@ bool HostSetup::take_stray_replies() const {
 }
 
 // A reply that missed the gate's rule would leave by the device that the programs send it by, so that is guarded too.
-// While its routes are gone, a device that was the fleet's keeps the filters of this process.
-void HostSetup::tend_other_devices(std::span<const Link> devices) const {
+// So is each by which the host's own calls leave. While its routes are gone, a device that was the fleet's keeps the
+// filters of this process.
+void HostSetup::tend_other_devices(std::span<const Link> devices) {
+  for (const Address& address : plan_.addresses) {
+    if (const auto route = route_to_address(address); route && !route->local)
+      ways_to_services_.insert(if_nametoindex(route->device.c_str()));
+  }
   std::optional<std::string> unguarded;
   for (const Link& link : list_links()) {
-    if (link.index == programs_.local().own_device || !link.is_ethernet) continue;
+    if (link.index == programs_.local().own_device || link.index == loopback_index) continue;
     const uint32_t attached = attached_filter({link.index, Side::ingress, gate_filter_priority});
     if (attached != 0 && attached != programs_.object().program_id(GatePrograms::in)) {
       for (const Side side : sides) detach_filter({link.index, side, gate_filter_priority});
     }
     const FilterPlace guard{link.index, Side::egress, guard_filter_priority};
     const bool is_fleets = is_among(devices, link);
-    const bool is_used = is_fleets || plan_.ways_out.contains(link.index) || attached_filter(guard) != 0;
-    if (!is_used && !likely_ways_out_.contains(link.index) && !is_uplink(link)) continue;
+    const bool is_used =
+        is_fleets || (link.is_ethernet && plan_.ways_out.contains(link.index)) || attached_filter(guard) != 0;
+    if (!is_used && !likely_ways_out_.contains(link.index) && !ways_to_services_.contains(link.index)) continue;
     if (const auto fault = egress_fault(link)) {
       if (is_used) unguarded = fault;
     } else {
-      is_fleets ? detach_filter(guard) : attach(guard, GatePrograms::net);
+      is_fleets ? detach_filter(guard) : attach(guard, link.is_ethernet ? GatePrograms::net : GatePrograms::raw);
     }
   }
   if (unguarded) throw Error("{}", *unguarded);
 }
 
-void HostSetup::route_services(const OwnCalls& calls, HostFaults& faults, std::vector<std::string>& lesser) {
-  std::vector<SourceRule> rules;
+void HostSetup::route_services(std::span<const Link> devices, HostFaults& faults, std::vector<std::string>& lesser) {
+  ServiceRoutes routes(devices, plan_.has_last_port);
+  std::vector<Address> diverted = routes.earlier_addresses();
+  diverted.insert(diverted.end(), plan_.addresses.begin(), plan_.addresses.end());
+  diverter_.tend(devices, diverted);
   std::vector<Address> routed;
   HostFaults refused;
   for (const Address& address : plan_.addresses) {
-    const bool ipv4 = address.is_ipv4();
-    rules.push_back(ipv4 ? SourceRule{address, Capture::own, decoy_group} : SourceRule{address, plan_.ipv6_capture});
-    attempt(ipv4 ? refused.ipv4 : refused.ipv6, [&] {
-      route_service(rules.back(), calls);
+    attempt(address.is_ipv4() ? refused.ipv4 : refused.ipv6, [&] {
+      routes.add(address);
       routed.push_back(address);
     });
   }
@@ -369,8 +341,8 @@ void HostSetup::route_services(const OwnCalls& calls, HostFaults& faults, std::v
     std::ranges::copy(ipv4 ? refused.ipv4 : refused.ipv6, std::back_inserter(has_any ? lesser : family));
   }
   attempt(lesser, [&] {
-    DeviceRouting(gate_device).keep_only(rules, gate_routing_table);
-    calls.forget_the_rest();
+    routes.remove_others(plan_.addresses);
+    diverter_.tend(devices, plan_.addresses);
   });
   const std::scoped_lock lock(routed_mutex_);
   routed_ = std::move(routed);
@@ -379,19 +351,6 @@ void HostSetup::route_services(const OwnCalls& calls, HostFaults& faults, std::v
 bool HostSetup::has_address(const Address& address) const {
   const std::scoped_lock lock(routed_mutex_);
   return std::ranges::find(routed_, address) != routed_.end();
-}
-
-// The route comes before the address, so that no packet from the service ever leaves by another way.
-void HostSetup::route_service(const SourceRule& rule, const OwnCalls& calls) {
-  const Address& address = rule.source;
-  if (!address.is_ipv4()) {
-    set_own("ipv6", "disable_ipv6", 0);
-    set_own("ipv6", "ignore_routes_with_linkdown", 0);  // The device has a carrier only while this process runs.
-  }
-  DeviceRouting routing(gate_device);
-  routing.capture_from(rule, gate_routing_table);
-  calls.choose_source_for(address);
-  routing.add_address(address);
 }
 
 void HostSetup::write(ByteView packet) const {

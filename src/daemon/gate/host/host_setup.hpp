@@ -8,11 +8,11 @@
 
 #include "daemon/gate/host/gate_programs.hpp"
 #include "daemon/gate/host/preflight.hpp"
+#include "daemon/gate/host/service_routes.hpp"
 #include "daemon/gate/own_calls/diverter.hpp"
-#include "daemon/gate/own_calls/guests.hpp"
-#include "daemon/gate/own_calls/own_calls.hpp"
 #include "daemon/node.hpp"
 #include "gate/families.hpp"
+#include "os/net/firewall_exemptions.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/net/links.hpp"
 #include "os/net/route_watch.hpp"
@@ -34,13 +34,12 @@ class HostSetup {
     std::vector<Address> addresses;
     Address ipv4;  // One of them in each family, if there is any.
     Address ipv6;
-    std::optional<std::vector<FarDoor>> far_doors;  // Once the gate knows them.
     uint32_t mtu = 0;
     std::set<unsigned> ways_in;   // Devices by which balancers' datagrams have reached the process.
     std::set<unsigned> ways_out;  // Devices by which the programs have sent packets.
     std::array<unsigned, 2> probe_ways{};
-    // Not for IPv4, where Linux files a path's MTU under the route that it finds without ports.
-    Capture ipv6_capture = Capture::by_port;
+    bool has_last_port = false;
+    bool has_routed_guests = false;
     std::optional<Instant> missed_at;  // The kernel gives no notice of a program that hides the filters.
 
     friend bool operator==(const Plan&, const Plan&) = default;
@@ -53,8 +52,7 @@ class HostSetup {
 
   HostSetup(const NodeOptions& options, GatePrograms& programs);
 
-  // These five are only for the thread that writes the tables.
-  void note_far_doors(std::vector<FarDoor> doors) { far_doors_ = std::move(doors); }
+  // These four are only for the thread that writes the tables.
   void note_way_in(unsigned device);
   void note_missed(Instant now);   // A client's packet has got past the filters.
   void note_blocked(Instant now);  // Probes go unanswered.
@@ -85,27 +83,23 @@ class HostSetup {
   void size_device() const;
   [[nodiscard]] bool shares_host_with_a_balancer() const;
   void hear_own_balancer(std::span<const Link> devices) const;
-  [[nodiscard]] bool is_uplink(const Link& link) const;
-  void carry_own_calls(std::span<const Link> devices);
   void attach(const FilterPlace& place, const char* program) const;
   void attach_filters(std::span<const Link> devices) const;
   void overtake_filters(std::span<const Link> devices);
-  void tend_other_devices(std::span<const Link> devices) const;
+  void tend_other_devices(std::span<const Link> devices);
   [[nodiscard]] bool take_stray_replies() const;
-  void route_services(const OwnCalls& calls, HostFaults& faults, std::vector<std::string>& lesser);
-  static void route_service(const SourceRule& rule, const OwnCalls& calls);
+  void route_services(std::span<const Link> devices, HostFaults& faults, std::vector<std::string>& lesser);
 
   const NodeOptions& options_;
   GatePrograms& programs_;
   RouteWatch changes_;
   SysctlSwitch syn_cookies_{"net/ipv4/tcp_syncookies"};
-  Diverter diverter_{programs_.locals_fd()};
-  GuestFilters guest_filters_{programs_, options_};
+  Diverter diverter_;
+  FirewallExemptions ufw_{"ufw-not-local"};  // That chain drops new connections to an address that is not local.
   mutable std::mutex device_mutex_;
   std::unique_ptr<TunQueue> device_;
   mutable std::mutex routed_mutex_;
   std::vector<Address> routed_;
-  std::optional<std::vector<FarDoor>> far_doors_;
   std::deque<unsigned> ways_in_;
   std::optional<Instant> missed_at_;
   bool has_missed_replies_ = false;
@@ -115,7 +109,6 @@ class HostSetup {
   Outcome outcome_;
   std::set<unsigned> likely_ways_out_ = devices_to_routers();  // These are guarded before their first reply.
   std::set<unsigned> ways_to_services_;
-  std::set<unsigned> default_ways_ = devices_with_default_routes();  // In any table.
   Plan plan_;
 };
 

@@ -15,7 +15,6 @@ class LinuxHost final : public Host {
   [[nodiscard]] bool has_passed(Instant time) override { return now() >= time; }
   [[nodiscard]] uint32_t device_mtu() override { return host_setup_.device_mtu(); }
   [[nodiscard]] bool has_address(const Address& service) override { return host_setup_.has_address(service); }
-  void route_own_calls(std::vector<FarDoor> doors) override { host_setup_.note_far_doors(std::move(doors)); }
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] std::vector<SocketView> sockets(std::span<const SocketName> names) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;

@@ -15,9 +15,7 @@ inline constexpr const char* gate_device = "hover0";
 inline constexpr const char* decoy_device = "hover-decoy";
 inline constexpr uint32_t decoy_group = 6080;
 inline constexpr uint32_t gate_routing_table = 6080;
-inline constexpr uint16_t guard_filter_priority =
-    6082;                                               // On the other devices that replies leave by, and the loopback.
-inline constexpr uint16_t side_filter_priority = 6084;  // After the diverter, which takes the routers' packets.
+inline constexpr uint16_t guard_filter_priority = 6082;  // On the other devices that replies and calls leave by.
 
 // The devices on which balancers' packets arrive: `interface`, or else the one with the address and those that lead to
 // the balancers.

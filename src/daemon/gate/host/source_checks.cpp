@@ -11,6 +11,7 @@ namespace hover {
 namespace {
 
 constexpr long off = 0, strict = 1, loose = 2;
+constexpr const char* early_demux = "net/ipv4/tcp_early_demux";  // For IPv6 too.
 
 std::string setting_of(std::string_view scope) { return fmt::format("net/ipv4/conf/{}/rp_filter", scope); }
 long own_mode(std::string_view scope) { return sysctl_value(setting_of(scope)).value_or(off); }
@@ -48,9 +49,9 @@ void unfilter_unnumbered(std::span<const Link> devices) {
   }
 }
 
-void accept_own_sources(std::string_view device) {
-  const std::string setting = fmt::format("net/ipv4/conf/{}/accept_local", device);
-  if (sysctl_value(setting) != 1) set_sysctl(setting, 1);
-}
+void accept_own_sources(std::string_view device) { ensure_sysctl(device_setting("ipv4", device, "accept_local"), 1); }
+
+void forward_to_own_sockets() { ensure_sysctl(early_demux, off); }
+bool forwards_to_own_sockets() { return sysctl_value(early_demux) == off; }
 
 }  // namespace hover

@@ -18,4 +18,9 @@ void unfilter_unnumbered(std::span<const Link> devices);
 // Lets the gate's programs hand the kernel, by that device, a packet from one of the host's own addresses.
 void accept_own_sources(std::string_view device);
 
+// Linux ties a packet to its socket before routing it, and will not forward one that is tied. That is how a container's
+// call comes to the gate, if it is open on this host and not masqueraded. So this turns the tying off.
+void forward_to_own_sockets();
+[[nodiscard]] bool forwards_to_own_sockets();
+
 }  // namespace hover

@@ -5,6 +5,7 @@
 
 #include "os/bpf.hpp"
 #include "os/net/links.hpp"
+#include "packet/address.hpp"
 
 namespace hover {
 
@@ -12,17 +13,16 @@ namespace hover {
 // process, as the service's addresses do.
 class Diverter {
  public:
-  // It diverts the addresses in that map. See bpf/gate/own_calls/local_addresses.hpp.
-  explicit Diverter(int locals_fd) : locals_fd_(locals_fd) {}
-
-  // Does nothing on a host with no balancer. Call it before the host gets the addresses, or its kernel would reset
-  // other backends' connections. Throws Error.
-  void tend(std::span<const Link> fleet_devices);
+  // Does nothing on a host with no balancer. `addresses` must have every one that the host serves, or is about to: its
+  // kernel would reset other backends' connections. Throws Error.
+  void tend(std::span<const Link> fleet_devices, std::span<const Address> addresses);
 
  private:
-  int locals_fd_;
   uint32_t balancers_device_ = 0;
   std::optional<BpfObject> object_;
 };
+
+// Gives a program's map of local addresses these, and no others. See bpf/gate/own_calls/local_map.hpp.
+void list_local_addresses(const BpfObject& object, std::span<const Address> addresses);
 
 }  // namespace hover
