@@ -28,7 +28,6 @@ const std::vector<std::string>& slotted_names() {
 std::map<std::string, MapShape> slotted_shapes(GateLayout layout) {
   std::map<std::string, MapShape> shapes = GatePrograms::shapes_for(layout);
   std::erase_if(shapes, [](const auto& one) { return std::ranges::count(slotted_names(), one.first) == 0; });
-  shapes.at(GatePrograms::locals_map).entries = 4096;  // It lists the addresses, but no doors.
   return shapes;
 }
 
