@@ -168,9 +168,10 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
 }
 
 void Balancer::answer_query(const Received& message, const Query& query, Instant now) {
-  for (const Lookup& question : query.recalls)
-    SynSearch::is_about_syn(question) ? syn_search_.answer(message, question)
-                                      : lookups_.answer_recall(message, question);
+  syn_search_.answer(message, query.recalls);
+  for (const Lookup& question : query.recalls) {
+    if (!SynSearch::is_about_syn(question)) lookups_.answer_recall(message, question);
+  }
   if (query.ask_reset_check && !catch_up_) clearing_.take(message, *query.ask_reset_check, now);
   if (query.tap) taps_.handle(message, *query.tap, exchange_.keys());
   if (query.explain) channel_.reply(message, Answers{.explanation = explain(*query.explain)});
@@ -298,9 +299,10 @@ void Balancer::run_slow_task(SlowTask slow_task, const Arrival& arrival, ByteVie
 
 void Balancer::take_syn(const Arrival& arrival, ByteView syn, Instant now) {
   if (early_syns_.is_early(arrival)) return early_syns_.hold(arrival, syn, now);
-  const bool insists =
-      is_past_offers(view_, arrival, view_.tables().recent_syns.find(arrival.hash, arrival.packet.seq));
-  const bool follows_loss = !insists && former_choices_.follows_loss(arrival);
+  const RecentSyns::Memory last = view_.tables().recent_syns.find(arrival.hash, arrival.packet.seq);
+  const bool insists = is_past_offers(view_, arrival, last);
+  const bool follows_loss = !insists && may_be_peers(last, arrival) &&
+                            retrace(view_, arrival, place_syn(view_.tables(), arrival)).follows_loss;
   if (follows_loss && view_.tables().moves.is_rehashing()) return outbox_.drops.count(Drop::out_of_order);
   if ((insists || follows_loss) && peers_.count() != 0) {
     if (syn_search_.hold(arrival, syn, now)) return;
@@ -309,26 +311,27 @@ void Balancer::take_syn(const Arrival& arrival, ByteView syn, Instant now) {
   offer_to_claimant(arrival, syn);
 }
 
-// The gates that may know it have their turns by id, as each bounces it. The table's choice comes last in any case.
+// As the packet path would, but the claimants have their turns too.
 void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
-  const Verdict placed = place_syn(view_.tables(), arrival);
-  const bool insists =
-      is_past_offers(view_, arrival, view_.tables().recent_syns.find(arrival.hash, arrival.packet.seq));
-  Verdict offer;
+  Tables& tables = view_.tables();
+  const Verdict placed = place_syn(tables, arrival);
+  Trail trail = Trail::before(placed);
   const auto consider = [&](BackendId gate) {
-    if (insists) return;
-    if (index_of(gate) < arrival.next_claimant || (placed.next_hop && gate == placed.label.backend)) return;
-    if (poller_.has_only_missed(gate)) return;  // A dead host would not bounce it.
-    const Verdict next = offer_syn(view_.tables(), gate);
-    if (next.next_hop && (!offer.next_hop || gate < offer.label.backend)) offer = next;
+    // A dead host would not bounce it.
+    if (trail.would_take(tables, arrival, gate) && !poller_.has_only_missed(gate)) trail.next = index_of(gate);
   };
-  const FormerChoices::Gates former = former_choices_.gates_for(view_, arrival);
-  claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
-    if (exact || !former.are_all) consider(gate);
+  for_each_recent_table(tables, arrival, [&](const RecentTable& table) {
+    trail.is_whole &= for_each_recent_choice(tables, arrival.hash, table, [&](BackendId gate) {
+      if (may_have_answered(view_, arrival.hash, gate)) consider(gate);
+    });
   });
-  std::ranges::for_each(former.known, consider);
-  if (offer.next_hop) view_.tables().recent_syns.add(arrival.hash, arrival.packet.seq, offer.label.backend, true);
-  const Verdict verdict = offer.next_hop ? offer : note_placed(view_, arrival, placed);
+  claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
+    if (exact || !trail.is_whole || tables.moves.is_new()) consider(gate);
+  });
+  const bool insists = is_past_offers(view_, arrival, tables.recent_syns.find(arrival.hash, arrival.packet.seq));
+  const Verdict verdict = trail.next == Trail::nobody || insists
+                              ? note_placed(view_, arrival, placed)
+                              : note_offered(tables, arrival, backend_id(trail.next));
   verdict.next_hop ? outbox_.send(verdict, syn) : outbox_.drops.count(verdict.reason);
 }
 
@@ -357,7 +360,7 @@ void Balancer::tick(Instant now) {
   if (elapsed > starved_after) stop_gap();
   allowances_.tick(elapsed, engine_.starts_with("xdp") ? Engine::xdp : Engine::sockets);
   if (self_check_.is_starved()) allowances_.invite_no_bounces();
-  syn_throttle_.tick(elapsed, poller_.tally(), engine_counts_);
+  syn_throttle_.tick(elapsed, poller_.tally(), engine_counts_, shares_.opened(), peers_.count() + 1);
   view_.tables().recent_syns.set_clock(now.time_since_epoch() / 1ms);
   view_.tables().moves.set_clock(now.time_since_epoch() / 1ms);
   relays_.earn(paid);
@@ -406,9 +409,9 @@ void Balancer::tick(Instant now) {
 // table, and every gate has told this one of the SYNs that it answered or passed on before.
 void Balancer::follow_moves(Instant now) {
   Moves& moves = view_.tables().moves;
-  former_choices_.tick();
   if (ready() != was_ready_) peers_.note_rehash(now);
   moves.set_new(now < new_until_);
+  moves.set_has_peers(peers_.count() != 0);
   moves.set_rehashing(peers_.may_be_rehashing(now));
   if (std::exchange(moves_seen_, moves.count()) != moves.count()) moved_at_ = now;
   if (moves.is_spreading() && now > moved_at_ + poller_.interval() && poller_.claims_heard_at() > moved_at_ &&
@@ -694,6 +697,7 @@ Explanation Balancer::explain(const Explain& request) const {
 
 std::vector<Datagram> Balancer::take_datagrams(bool is_behind) {
   lookups_.send_questions(is_behind, last_ran_);
+  syn_search_.send_questions(last_ran_);
   std::vector<Datagram> messages = channel_.take_outgoing();
   for (Datagram& message : messages) {
     if (message.port == data_port && message.bytes[1] != Knock::type)

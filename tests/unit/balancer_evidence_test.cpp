@@ -419,7 +419,7 @@ TEST_F(ReusedPort, ABalancerThatHasSleptThroughTwoChangesOffersASynToEveryGateTh
   EXPECT_EQ(receivers_of(syn), std::vector{live});
 }
 
-TEST_F(ReusedPort, InAFloodANewBalancerPutsOffOnlyTheSynsThatItHasSeenMove) {
+TEST_F(ReusedPort, InAFloodANewBalancerStillOffersTheSynsThatItHasSeenMove) {
   const Segment moved = segment(0, tcp::syn);
   const size_t first = tables_choice(moved);
   uint32_t client = 1;
@@ -431,11 +431,9 @@ TEST_F(ReusedPort, InAFloodANewBalancerPutsOffOnlyTheSynsThatItHasSeenMove) {
   run_for(1s);
   Tables& tables = nodes[0].view.tables();
   ASSERT_TRUE(tables.moves.is_new());
-  for (Credits& credits : tables.credits) {
-    credits.claimed_syns.set(0);
-    credits.lacks_offers.set(true);
-  }
-  EXPECT_EQ(send(moved).reason, Drop::over_budget);
+  for (Credits& credits : tables.credits) credits.claimed_syns.set(0);
+  const Verdict offer = send(moved);
+  EXPECT_EQ(std::pair(offer.next_hop, offer.label.evidence), std::pair(gate_at(first), Evidence::tracked));
   EXPECT_TRUE(send(segment(client, tcp::syn)).next_hop);
 }
 
@@ -474,7 +472,7 @@ TEST_F(OffersInAFlood, AMovedSynIsOfferedToItsFormerGateThoughTheFloodRepeatsIts
   }
   run_for(2s);
   ASSERT_EQ(tables_choice(syn), former);
-  KNOWN_ISSUE("Handshakes", EXPECT_EQ(tries_that_pass(first, syn, true), 0));
+  EXPECT_EQ(tries_that_pass(first, syn, true), 0);
 }
 
 TEST_F(OffersInAFlood, ANewBalancerOffersASynToTheGateThatAnsweredIt) {

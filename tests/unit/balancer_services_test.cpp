@@ -69,12 +69,21 @@ class ManyServices : public ::testing::Test {
     arrival = {};
     return decide_packet(view, bytes.data(), bytes.data() + bytes.size(), arrival, label);
   }
+  // Where a SYN ends up, if no gate that it is offered to knows it.
+  Verdict place(const Address& to, uint16_t port, uint32_t client) {
+    Verdict verdict = decide(to, port, client);
+    while (verdict.label.evidence == Evidence::tracked) {
+      verdict.label.leg = Leg::bounce;
+      verdict = decide(to, port, client, tcp::syn, verdict.label);
+    }
+    return verdict;
+  }
   [[nodiscard]] std::string pool_of(const Verdict& verdict) const {
     return verdict.next_hop ? set.terms_of(verdict.label.backend).pool : "none";
   }
   Counts pools_at(const Address& to, uint16_t port = 443, uint32_t clients = 100) {
     Counts counts;
-    for (uint32_t client = 0; client < clients; ++client) ++counts[pool_of(decide(to, port, ++last_client))];
+    for (uint32_t client = 0; client < clients; ++client) ++counts[pool_of(place(to, port, ++last_client))];
     return counts;
   }
 
@@ -226,14 +235,16 @@ struct AfterAChange : ManyServices {
     }
     change();
     publish();
-    tables.credits_of(Engine::sockets, 1).claimed_syns.set(1'000);
     int moved = 0;
     for (uint32_t client = last_client - 999; const BackendId gate : gates) {
-      const Verdict verdict = decide(vip(1), 443, client++);
+      Verdict verdict = decide(vip(1), 443, client++);
       if (place_syn(tables, arrival).label.backend == gate) continue;
       ++moved;
-      EXPECT_EQ(verdict.slow_task, SlowTask::claimed_syn);
-      EXPECT_NE(std::ranges::count(former.gates_for(view, arrival).known, gate), 0);
+      while (verdict.label.evidence == Evidence::tracked && verdict.label.backend != gate) {
+        verdict.label.leg = Leg::bounce;
+        verdict = decide(vip(1), 443, client - 1, tcp::syn, verdict.label);
+      }
+      EXPECT_EQ(std::pair(verdict.label.backend, verdict.label.evidence), std::pair(gate, Evidence::tracked));
       EXPECT_FALSE(place_new_syn(view, arrival).next_hop);
     }
     return moved;
@@ -266,6 +277,16 @@ TEST_F(AfterAChange, OfABackendsPoolOrATablesSizeASynIsOfferedToItsFormerGate) {
   EXPECT_GT(moved_by([&] { set.set.backends[4].state = BackendState::draining; }), 900);
 }
 
+TEST_F(AfterAChange, OfATablesSizeThreeTimesOverASynIsOfferedToItsFirstGate) {
+  const auto grow = [&] {
+    for (const int more : {3, 20, 80}) {
+      add_backends("stable", more);
+      publish();
+    }
+  };
+  EXPECT_GT(moved_by(grow), 900);
+}
+
 TEST_F(ManyServices, TheBackendsThatAreLeftInAPoolShareByWeight) {
   const uint32_t first = set.set.backends.size();
   const std::array<uint16_t, 5> weights{1, 6, 2, 11, 1'000};
@@ -275,7 +296,7 @@ TEST_F(ManyServices, TheBackendsThatAreLeftInAPoolShareByWeight) {
   publish();
   std::array<int, 5> got{};
   for (uint32_t client = 0; client < 100'000; ++client)
-    ++got.at(index_of(decide(vip(1), 443, client).label.backend) - first);
+    ++got.at(index_of(place(vip(1), 443, client).label.backend) - first);
   for (size_t place = 0; place < 4; ++place)
     EXPECT_NEAR(got.at(place), 5'000 * weights.at(place), 250 * weights.at(place));
 }
@@ -376,7 +397,7 @@ TEST_F(ManyServices, ASynFloodOnOneCostsTheOthersNoSyn) {
   for (uint64_t step = 1; step <= 6; ++step) {
     shed(vip(1), 10'000);
     EXPECT_EQ(shed(vip(0), 300), 0);
-    throttle.tick(200ms, {.sent = 10 * step, .missed = 5 * step}, {});
+    throttle.tick(200ms, {.sent = 10 * step, .answered = 5 * step, .lost = 5 * step}, {}, 0, 1);
   }
   EXPECT_GT(shed(vip(1), 1'000), 700);
 }

@@ -13,6 +13,8 @@ struct SynFlood : testing::Test {
     uint64_t syns = 0;
     uint64_t others = 10'000;
     double capacity = 100'000;
+    uint64_t real_syns = 0;  // Of `syns`.
+    double dead_part = 0;    // Of the polls.
   };
   struct Outcome {
     double loss = 0;
@@ -30,8 +32,13 @@ struct SynFlood : testing::Test {
       packets.forwarded += sent;
       packets.drops.count(Drop::first_syn, shed);
       ++polls.sent;
-      polls.missed += std::bernoulli_distribution(loss)(random) ? 1 : 0;
-      throttle.tick(10ms, polls, packets);
+      if (std::bernoulli_distribution(loss)(random)) {
+        ++unanswered;
+      } else if (tick % 10 >= 10 * load.dead_part) {
+        ++polls.answered;
+        polls.lost += std::exchange(unanswered, 0);
+      }
+      throttle.tick(10ms, polls, packets, opened += load.real_syns / ticks_per_second, 1);
       outcome.loss += loss / (seconds * ticks_per_second);
       outcome.shed += shed;
     }
@@ -41,6 +48,8 @@ struct SynFlood : testing::Test {
   std::unique_ptr<SynSieve> sieve = std::make_unique<SynSieve>();
   SynThrottle throttle{*sieve};
   PollTally polls;
+  uint64_t unanswered = 0;
+  uint64_t opened = 0;
   PacketCounts packets;
   std::mt19937_64 random{1};
 };
@@ -76,6 +85,16 @@ TEST_F(SynFlood, LossAmongRealTrafficShedsNothing) {
   EXPECT_EQ(run(3, {.syns = 50'000, .others = 200'000}).shed, 0);
   EXPECT_EQ(run(3, {.syns = 5'000, .others = 0, .capacity = 1'000}).shed, 0);
 }
+
+TEST_F(SynFlood, AStormOfRealClientsIsNotShedThoughPollsAreLost) {
+  EXPECT_EQ(run(3, {.syns = 60'000, .others = 55'000, .real_syns = 55'000}).shed, 0);
+}
+
+TEST_F(SynFlood, DeadGatesAreNoCongestion) {
+  EXPECT_EQ(run(3, {.syns = 500'000, .capacity = 1e6, .dead_part = 0.7}).shed, 0);
+}
+
+TEST_F(SynFlood, ThatLetsNoPollThroughIsShed) { EXPECT_GT(run(1, {.syns = 500'000, .capacity = 0}).shed, 200'000); }
 
 TEST_F(SynFlood, AThreadThatIsBehindShedsEveryFirstSyn) {
   EXPECT_TRUE(sieve->sheds({7}, 1, true));

@@ -56,7 +56,8 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
     const Verdict verdict = source ? decide_datagram(balancers[0].view, source, payload.data(), end, arrival)
                                    : decide_packet(balancers[0].view, payload.data(), end, arrival);
     const bool for_the_host = !source && (payload.size() < 28 || !tables.serves(arrival.packet.destination));
-    const bool needs_a_route = source && is_labelled(payload[0]) && verdict.next_hop;
+    const bool is_bounced_syn = arrival.bounced && arrival.packet.opens();
+    const bool needs_a_route = source && is_labelled(payload[0]) && verdict.next_hop && !is_bounced_syn;
     Label label;
     const bool is_gates_reply = source && read_label(payload.data(), end, label) == Drop::none &&
                                 label.leg == Leg::reply && verdict.reason != Drop::untrusted_source;
@@ -175,6 +176,11 @@ void change_placing(Tables& tables, uint32_t slot, uint32_t dice) {
   if (change == 5) tables.is_by_load.set(on);
   if (change == 7) tables.may_lack_room.set(on);
   if (change == 8) tables.is_overdue[index_of(gate)].set(on != 0);
+  if (change == 9 && dice / 256 % 8 == 0) tables.moves.note_table(0, Stretch{0, 61}.pack_short());
+  if (change == 10) tables.maglev[Tables::retired_buffer][slot % 61].set(gate);
+  if (change == 11) tables.moves.note_split(on, {{1 - on}, dice / 256 % Split::whole, Split::whole});
+  if (change == 13) tables.moves.set_new(dice / 256 % 4 == 0);
+  if (change == 12) tables.moves.set_has_peers(on != 0);
   if (change == 6) tables.ignores_drain[index_of(gate)].set(on != 0);
 }
 
@@ -191,6 +197,9 @@ TEST_F(Xdp, BothEnginesPlaceNewSynsAndTheirCopiesAlikeWhileTheTableChanges) {
       change_placing(*both, slot, dice);
     }
     ASSERT_NO_FATAL_FAILURE(compare(random() % 2 == 0 ? router : Ipv4{}, syn)) << "packet " << i;
+    if (i % 4 != 0) continue;
+    const Label offer{backend_id(random() % 7), Leg::bounce, Evidence::tracked};
+    ASSERT_NO_FATAL_FAILURE(compare(backend_address(index_of(offer.backend)), labelled(offer, syn))) << "bounce " << i;
   }
   for (const uint32_t action : {XDP_TX, XDP_PASS}) EXPECT_GT(actions[action], 500);
 }

@@ -18,7 +18,7 @@ constexpr Duration longest_tick_in_small_flood = 50ms;
 constexpr uint32_t handshakes_per_second = 50'000;
 constexpr uint32_t doubts_per_second = 5'000;
 constexpr uint32_t claimed_syns_per_second = 2'000;
-constexpr uint32_t sought_syns_per_second = 5'000;
+constexpr uint32_t sought_syns_per_second = 50'000;  // About what the threads can hold and send on.
 constexpr uint32_t surplus_syns_per_second = 5'000;   // Each comes back to a socket thread.
 constexpr uint32_t roaming_syns_per_second = 40'000;  // Few of these do, and one thread could take them all.
 constexpr uint32_t fragments_per_second = 10'000;
@@ -27,8 +27,6 @@ constexpr uint32_t fragments_per_address_per_second = 200;
 
 // A thread that is late for its ticks has no time for a flood's lookups, which would stand in front of real clients'.
 constexpr Duration longest_paid_tick = 20ms;
-
-constexpr Duration longest_burst = 30ms;
 
 // The filter passes one fake in 60, so a flood that is just short of being taken for one draws 4,000 lookups a second.
 constexpr uint32_t calm_per_second = 250'000;
@@ -90,12 +88,6 @@ void Allowances::tick(Duration elapsed, Engine first) {
     top_up(set[static_cast<int>(Engine::sockets)].passed_up, first == Engine::xdp ? early_per_second : 0, elapsed);
   }
   for (Credits& credits : tables_.credits) {
-    Duration& short_for = short_of_offers_for_.at(&credits - tables_.credits);
-    const Duration paid = std::min(elapsed, longest_paid_tick);
-    // Floods come in bursts, so the ticks between those count for less.
-    short_for =
-        std::clamp<Duration>(short_for + (credits.claimed_syns.left() == 0 ? paid : -paid / 4), {}, 4 * longest_burst);
-    credits.lacks_offers.set(short_for >= longest_burst);
     top_up(credits.handshakes, handshakes_per_second, elapsed);
     top_up(credits.doubts, doubts_per_second, elapsed);
     top_up(credits.claimed_syns, claimed_syns_per_second, std::min(elapsed, longest_paid_tick));

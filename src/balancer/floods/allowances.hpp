@@ -26,7 +26,6 @@ class Allowances {
   ServiceMeter syns_;
   ServiceMeter strays_;
   std::array<double, 2> excess_{};  // Packets that nothing speaks for, beyond a small flood's, in each set.
-  std::array<Duration, 4> short_of_offers_for_{};  // For each of the tables' credits.
   Duration since_turn_{};
 };
 

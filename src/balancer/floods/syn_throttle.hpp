@@ -7,10 +7,11 @@
 
 namespace hover {
 
-// Running totals of the polls to gates that were thought alive, and of those that got no answer in time.
+// Running totals of the polls to gates that were thought alive.
 struct PollTally {
   uint64_t sent = 0;
-  uint64_t missed = 0;
+  uint64_t answered = 0;
+  uint64_t lost = 0;  // They got no answer in time, though a later one did. So a dead gate's do not count.
 };
 
 // Decides what part of a SYN flood the sieve sheds. XDP can see no queue, and the one that overflows may be a gate's
@@ -21,12 +22,14 @@ class SynThrottle {
  public:
   explicit SynThrottle(SynSieve& sieve) : sieve_(sieve) {}
 
-  void tick(Duration elapsed, const PollTally& polls, const PacketCounts& packets);
+  // `opened` is the running total of the connections that the gates have opened, and `balancers` share their SYNs.
+  void tick(Duration elapsed, const PollTally& polls, const PacketCounts& packets, uint64_t opened, size_t balancers);
 
  private:
   struct Totals {
     PollTally polls;
     uint64_t packets = 0;  // Forwarded or shed.
+    uint64_t opened = 0;
   };
 
   SynSieve& sieve_;

@@ -287,7 +287,6 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   if (std::exchange(gate.relay_is_out, relay_is_out) != relay_is_out) routes_stale_ = true;
   tally_.sent += gate.unreached ? 0 : 1;
   if (!gate.unreached && gate.misses != 0) {
-    ++tally_.missed;
     note_overdue(id);
     paths_.suspect(id);
     std::ignore = calm_.spend();
@@ -371,6 +370,8 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
 void Poller::note_reached(BackendId id, const GateStatus& status, Instant now) {
   Watched& gate = gates_[index_of(id)];
   regained_ += gate.unreached ? 1 : 0;
+  ++tally_.answered;
+  if (!gate.unreached && gate.misses > 1) tally_.lost += gate.misses - 1;
   gate.was_reached = true;
   tables_.is_overdue[index_of(id)].set(false);
   gate.unreached = gate.probe_answered = false;

@@ -41,6 +41,7 @@ void ShareKeeper::note_opened(BackendId gate, uint32_t opened, std::optional<uin
   Account& account = accounts_[index_of(gate)];
   const auto more = static_cast<int32_t>(opened - std::exchange(account.opened, opened));
   if (more < 0) account.steady_periods = 0;  // Its process has restarted.
+  if (more > 0 && account.heard_at != Instant::min()) opened_ += more;
   if (account.steady_periods != 0) account.unbooked += more;
   if (const auto before = std::exchange(account.answered, answered); before && answered && more >= 0) {
     account.begun += *answered - *before;

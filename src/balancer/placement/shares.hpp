@@ -21,6 +21,9 @@ class ShareKeeper {
   // These are a gate's own running counts, from its answer to a poll. One of 0.6.0 counts no SYNs.
   void note_opened(BackendId gate, uint32_t opened, std::optional<uint32_t> answered, Instant now);
 
+  // The connections that all gates have opened since this balancer first heard them.
+  [[nodiscard]] uint64_t opened() const { return opened_; }
+
   // `round` is the longest time between two polls of a gate.
   void tick(std::span<const Backend> backends, Duration round, Instant now);
 
@@ -66,6 +69,7 @@ class ShareKeeper {
   Tables& tables_;
   std::vector<Account> accounts_;  // By id.
   std::vector<bool> levelled_;
+  uint64_t opened_ = 0;
   Instant booked_until_;
   Instant closed_at_;
   std::map<uint32_t, Pool> pools_;  // By number.

@@ -30,11 +30,9 @@ HOVER_INLINE void copy_verdict(const Verdict& from, Verdict& to) {
 }
 
 struct Case {
-  static constexpr uint16_t has_moved = 0xffff;
-
   Arrival arrival;
   Label label;
-  uint16_t settled_at;  // The index of the table's choice for a SYN, if no copy can have gone elsewhere.
+  Trail trail;  // Of a SYN.
   Verdict verdict;
 };
 
@@ -48,9 +46,14 @@ struct XdpView {
     asm volatile("" ::: "memory");
     return view.one->verdict;
   }
-  // hover_retrace_syn() has looked already. If the table's choice has changed since, that is a move too.
-  HOVER_INLINE friend bool may_have_moved(const XdpView& view, const Arrival& /*arrival*/, const Verdict& placed) {
-    return view.one->settled_at != index_of(placed.label.backend);
+  // hover_retrace_syn() has done it. If the table's choice has changed since, that is a move too.
+  HOVER_INLINE friend const Trail& retrace(const XdpView& view, const Arrival& syn, const Verdict& placed) {
+    Trail& trail = view.one->trail;
+    const uint16_t former = trail.placed;
+    trail.placed = Trail::before(placed).placed;
+    if (former != Trail::nobody && trail.would_take(view.tables(), syn, backend_id(former))) trail.next = former;
+    asm volatile("" ::: "memory");
+    return trail;
   }
 
   [[nodiscard]] HOVER_INLINE Tables& tables() const { return *fixed; }
@@ -187,13 +190,14 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   write_label(outer + outer_size, verdict.label, ipv4);
   store16(outer + 20, first_path_port + job.tables.paths.depart(verdict.label, hash, length, outer + outer_size));
   ++job.counts.forwarded;
-  job.observe(ethernet_size + tunnel_overhead, verdict.fate(), verdict.label.backend);
+  // A packet that came with a label has been observed already.
+  if (job.packet_at != ethernet_size + tunnel_overhead) job.observe(ethernet_size + tunnel_overhead, verdict.fate(), verdict.label.backend);
   return leave_by(job.context, way.outlet());
 }
 
 HOVER_INLINE int shed_or_send(const Job& job, const Arrival& arrival, const Verdict& verdict) {
   const Packet& packet = arrival.packet;
-  if (packet.opens() && job.tables.syn_sieve.sheds(arrival.hash, packet.seq, false, arrival.to.service))
+  if (packet.opens() && !arrival.bounced && job.tables.syn_sieve.sheds(arrival.hash, packet.seq, false, arrival.to.service))
     return job.drop(Drop::first_syn);
   return send_back(job, verdict, arrival.hash, packet.length, packet.destination.is_ipv4());
 }
@@ -204,8 +208,9 @@ HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label,
     const bool for_the_host = job.packet_at == ethernet_size && !tables.serves(arrival.packet.destination);
     return for_the_host ? XDP_PASS : job.drop(verdict.reason);
   }
-  if (verdict.slow_task != SlowTask::none || label.leg != Leg::to_gate) return XDP_PASS;
   const Packet& packet = arrival.packet;
+  const bool is_bounced_syn = arrival.bounced && packet.opens();
+  if (verdict.slow_task != SlowTask::none || (label.leg != Leg::to_gate && !is_bounced_syn)) return XDP_PASS;
   if (needs_the_stack(job, packet.transport_at, packet.length, packet.destination.is_ipv4())) return XDP_PASS;
   return shed_or_send(job, arrival, verdict);
 }
@@ -249,17 +254,44 @@ HOVER_INLINE int decide_words(CaseWords* words) {
 extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) { return decide_words<false>(words); }
 extern "C" [[gnu::noinline]] int hover_decide_syn(CaseWords* words) { return decide_words<true>(words); }
 
-// This runs before hover_decide_syn(). Inlined there, it would be checked again for each way to it, and a call from
-// there would need too much stack.
-extern "C" [[gnu::noinline]] int hover_retrace_syn(CaseWords* words) {
+// The parts of retrace() run before hover_decide_syn(). Inlined there, they would be checked again for each way to
+// them, and a call from there would need too much stack.
+extern "C" [[gnu::noinline]] int hover_begin_trail(CaseWords* words) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return 0;
+  Case& one = *reinterpret_cast<Case*>(words->words);
+  one.trail = Trail::before(place_syn(*tables, one.arrival));
+  return 0;
+}
+
+extern "C" [[gnu::noinline]] int hover_add_former_gates(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots, uint32_t buffer) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
-  const XdpView view{tables, &one};
-  const Verdict& placed = afresh(view, place_syn(*tables, one.arrival));
-  const bool has_moved = may_have_moved<XdpView>(view, one.arrival, placed);
-  one.settled_at = has_moved ? Case::has_moved : index_of(placed.label.backend);
+  add_former_gates(XdpView{tables}, one.arrival, {{door, pool}, Stretch::unpack(slots), buffer}, one.trail);
+  return 0;
+}
+
+extern "C" [[gnu::noinline]] int hover_find_loss(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots, uint32_t buffer) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return 0;
+  Case& one = *reinterpret_cast<Case*>(words->words);
+  if (follows_loss(*tables, one.arrival.hash, {{door, pool}, Stretch::unpack(slots), buffer}, one.trail.placed)) one.trail.follows_loss = true;
+  return 0;
+}
+
+extern "C" [[gnu::noinline]] int hover_retrace_syn(CaseWords* words) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return 0;
+  const Case& one = *reinterpret_cast<Case*>(words->words);
+  for_each_recent_table(*tables, one.arrival, [&](const RecentTable& table) __attribute__((always_inline)) {
+    hover_add_former_gates(words, table.door.value, table.door.pool, table.slots.pack(), table.buffer);
+    hover_find_loss(words, table.door.value, table.door.pool, table.slots.pack(), table.buffer);
+  });
   return 0;
 }
 
@@ -332,6 +364,7 @@ HOVER_INLINE void decide(Case& one) {
   auto* words = reinterpret_cast<CaseWords*>(&one);
   hover_direct(words);
   if (one.arrival.packet.opens()) {
+    hover_begin_trail(words);
     hover_retrace_syn(words);
     hover_decide_syn(words);
   } else {

@@ -49,6 +49,11 @@ struct Stretch {
   HOVER_INLINE static Stretch unpack(uint64_t word) {
     return {static_cast<uint32_t>(word >> 32), static_cast<uint32_t>(word)};
   }
+  // The same in 46 bits.
+  [[nodiscard]] uint64_t pack_short() const { return uint64_t{first} << 23 | size; }
+  HOVER_INLINE static Stretch unpack_short(uint64_t word) {
+    return {static_cast<uint32_t>(word >> 23), static_cast<uint32_t>(word % (1U << 23))};
+  }
 };
 
 // One of a standby list's equal slots, which two backends may share.
@@ -94,7 +99,6 @@ struct alignas(64) Credits {
   Credit second_tries;        // Lookups for the flows that come again in a flood.
   Credit early;               // And for those that come again while the filter cannot judge them.
   Credit passed_up;           // The same, once XDP has judged so. It has just marked them, so a thread cannot tell.
-  Shared<bool> lacks_offers;  // `claimed_syns` has run out at every tick for a while, so this is no mere burst.
   Credit fragments_by_source[sources];     // Their own shares, which come before `fragments`.
   Credit fragments_by_address[addresses];  // These come after it, so a flood on one address leaves the others some.
 };
@@ -249,6 +253,7 @@ struct Tables {
   // The default pool's slots come first, and the other pools' follow.
   static constexpr uint32_t max_slots = Moves::max_slots;
   static constexpr uint32_t all_slots = 3 * max_slots;
+  static constexpr uint32_t retired_buffer = 2;  // It keeps the tables that ones of another size have replaced.
   static constexpr uint32_t standby_slots = 16'384;  // Any other pool has one for each member.
   static constexpr uint32_t all_standby_slots = standby_slots + max_backends;
 
@@ -282,7 +287,7 @@ struct Tables {
   Shared<bool> is_overdue[max_backends];      // It has missed a poll or a knock, and may be about to fall silent.
   // The open backends by weight, for when most of the table is not among them. Each is a StandbySlot.
   Shared<uint64_t> standby[DoorIndex::count][all_standby_slots];
-  Shared<BackendId> maglev[2][all_slots];
+  Shared<BackendId> maglev[3][all_slots];
   Shared<uint16_t> pool_of[max_backends];
   Shared<uint64_t> pool_slots[2][pool_numbers];  // With the next, each a Stretch.
   Shared<uint64_t> pool_standby[pool_numbers];

@@ -1,16 +1,10 @@
 // Where a SYN goes: to the table's choice, unless another gate may have answered a copy of it.
 #pragma once
 
-#include "packet/balancer/placement/choice.hpp"
+#include "packet/balancer/placement/former.hpp"
 #include "packet/balancer/tcp/stream.hpp"
 
 namespace hover {
-
-// Sends a SYN to a gate that is to take it only if it knows it already. None if that gate would not bounce it.
-HOVER_INLINE Verdict offer_syn(const Tables& tables, BackendId gate) {
-  const Route route = tables.route(gate);
-  return route.silent ? Verdict{} : forward(tables, gate, route, Evidence::tracked);
-}
 
 // The table's first choice may be asked to pass a SYN on, if it is over its share. With caps or balancing by load, each
 // gate is left to judge that. It gets the SYN all the same, since it may have answered a copy. That is extra work,
@@ -42,61 +36,6 @@ HOVER_INLINE bool may_have_answered(const View& view, const FlowHash& hash, Back
   return view.tables().moves.is_spreading() || filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate));
 }
 
-// How many of a SYN's attempts the packet path retraces to find where its first copy went, and how many use the table.
-inline constexpr uint32_t recent_attempts = 3;
-inline constexpr uint32_t table_attempts = attempts_per_round - 1;
-
-HOVER_INLINE bool is_or_was_in(const Tables& tables, const DoorIndex& door, BackendId gate) {
-  return tables.is_in(door.pool, gate) || tables.moves.has_changed_pool(gate);
-}
-
-HOVER_INLINE bool may_have_been_shut(const Tables& tables, const DoorIndex& door, BackendId gate) {
-  return !tables.is_open(door, gate) || tables.moves.has_changed_door(gate, door);
-}
-
-// Calls `visit(gate)` for those of the door's pool that may have answered this flow's SYN in the last seconds, when the
-// table or their health was different. Returns false if it may have gone to one that so many attempts do not reach.
-template <uint32_t attempts, typename View, typename Visit>
-HOVER_INLINE bool for_each_recent_choice(const View& view, const FlowHash& hash, const DoorIndex& door, Visit visit) {
-  const Tables& tables = view.tables();
-  if (!tables.moves.any()) return true;
-  const auto consider = [&](BackendId gate) __attribute__((always_inline)) {
-    if (!is_or_was_in(tables, door, gate)) return;
-    if (may_have_answered(view, hash, gate)) visit(gate);
-  };
-#pragma GCC unroll 1
-  for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
-    // Whatever lasts from one attempt to the next takes up BPF's small stack.
-    const LiveTable live = LiveTable::unpack(tables.live_table.get());
-    const Stretch slots = tables.slots_of(door.pool, live);
-    if (slots.size == 0) return true;
-    const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
-    const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
-    const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 0);
-    const Moves::Former earlier = tables.moves.of_slot(Moves::slot_for(door.pool, slot), 1);
-    const bool has_changed = tables.moves.has_changed_door(gate, door);
-    const bool is_open = tables.is_open(door, gate);
-    if (former.is_recent) consider(former.gate);
-    if (earlier.is_recent) consider(earlier.gate);
-    if (is_open || has_changed) consider(gate);
-    if (is_open && !has_changed && !(former.is_recent && may_have_been_shut(tables, door, former.gate)) &&
-        !(earlier.is_recent && may_have_been_shut(tables, door, earlier.gate))) {
-      return true;
-    }
-  }
-  return false;
-}
-
-template <typename View>
-HOVER_INLINE bool may_have_moved(const View& view, const Arrival& arrival, const Verdict& placed) {
-  bool found = view.tables().moves.has_shifted(arrival.to, arrival.hash);
-  const bool are_all = for_each_recent_choice<recent_attempts>(
-      view, arrival.hash, arrival.to.door, [&](BackendId gate) __attribute__((always_inline)) {
-        found |= gate != placed.label.backend && offer_syn(view.tables(), gate).next_hop;
-      });
-  return found || (!are_all && view.tables().moves.has_reopened(arrival.to.door.pool));
-}
-
 // Whether a gate that may have answered a SYN can no longer be left to deal with its copy: it is silent, has left the
 // set, or would answer although it is draining.
 HOVER_INLINE bool is_lost_to_syns(const Tables& tables, BackendId gate) {
@@ -118,28 +57,67 @@ HOVER_INLINE bool may_be_peers(const RecentSyns::Memory& last, const Arrival& ar
 
 // Whether a gate that would have had this flow's SYN has just been lost, and may have answered a copy that came by
 // another balancer. None beyond the first open one is waited for, or the waits of a bad minute would add up.
-template <uint32_t attempts>
-HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const DoorIndex& door,
-                               const Verdict& placed) {
-  if (!tables.moves.any()) return false;
+HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const RecentTable& table, uint32_t placed) {
 #pragma GCC unroll 1
-  for (uint32_t attempt = 0; attempt < attempts; ++attempt) {
-    const LiveTable live = LiveTable::unpack(tables.live_table.get());
-    const Stretch slots = tables.slots_of(door.pool, live);
-    const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
-    if (slots.size == 0) return false;
+  for (uint32_t attempt = 0; attempt < table_attempts; ++attempt) {
+    const RecentTable::Slot slot = table.slot_for(tables, hash, attempt);
 #pragma GCC unroll 1
-    for (uint32_t moves_ago = 0; moves_ago < 2; ++moves_ago) {
-      const Moves::Former former = tables.moves.of_slot(Moves::slot_for(door.pool, slot), moves_ago);
-      if (former.is_recent && is_or_was_in(tables, door, former.gate) && was_just_lost(tables, former.gate))
-        return true;
+    for (uint32_t moves_ago = 0; moves_ago < Moves::former_gates; ++moves_ago) {
+      const Moves::Former former = tables.moves.of_slot(slot.marks, moves_ago);
+      if (!former.is_recent) break;
+      if (is_or_was_in(tables, table.door, former.gate) && was_just_lost(tables, former.gate)) return true;
     }
-    const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
-    if (placed.next_hop && gate == placed.label.backend) return false;
-    if (was_just_lost(tables, gate)) return true;
-    if (tables.is_open(door, gate)) return false;
+    if (index_of(slot.gate) == placed) return false;
+    if (was_just_lost(tables, slot.gate)) return true;
+    if (tables.is_open(table.door, slot.gate)) return false;
   }
   return false;
+}
+
+// Where a SYN's earlier copies may have gone, if they came by another balancer. It is offered to those gates in the
+// order of their ids, as each bounces it, so nothing need be remembered in between. The table's choice comes last.
+struct Trail {
+  static constexpr uint16_t nobody = max_backends;
+
+  uint16_t placed = nobody;  // The table's choice.
+  uint16_t next = nobody;    // The gate whose turn it is.
+  bool is_whole = true;      // Or else it may have gone by a standby list.
+  bool follows_loss = false;
+
+  HOVER_INLINE static Trail before(const Verdict& placed) {
+    return {placed.next_hop ? static_cast<uint16_t>(index_of(placed.label.backend)) : nobody};
+  }
+
+  [[nodiscard]] HOVER_INLINE bool would_take(const Tables& tables, const Arrival& syn, BackendId gate) const {
+    if (index_of(gate) < syn.next_claimant || index_of(gate) >= next || index_of(gate) == placed) return false;
+    const Route route = tables.route(gate);
+    return route.next_hop && !route.silent;
+  }
+};
+
+template <typename View>
+HOVER_INLINE void add_former_gates(const View& view, const Arrival& syn, const RecentTable& table, Trail& trail) {
+  const Tables& tables = view.tables();
+  const bool is_whole = for_each_recent_choice(tables, syn.hash, table, [&](BackendId gate) __attribute__((always_inline)) {
+    if (trail.would_take(tables, syn, gate) && may_have_answered(view, syn.hash, gate)) trail.next = index_of(gate);
+  });
+  if (!is_whole) trail.is_whole = false;
+}
+
+// XDP's view has its own version, which does the same in parts that are verified apart.
+inline Trail retrace(const TableView& view, const Arrival& syn, const Verdict& placed) {
+  Trail trail = Trail::before(placed);
+  for_each_recent_table(view.tables(), syn, [&](const RecentTable& table) {
+    add_former_gates(view, syn, table, trail);
+    trail.follows_loss = trail.follows_loss || follows_loss(view.tables(), syn.hash, table, trail.placed);
+  });
+  return trail;
+}
+
+// Sends a SYN to a gate that is to take it only if it knows it already.
+HOVER_INLINE Verdict note_offered(Tables& tables, const Arrival& syn, BackendId gate) {
+  tables.recent_syns.add(syn.hash, syn.packet.seq, gate, true);
+  return forward(tables, gate, tables.route(gate), Evidence::tracked);
 }
 
 // Whether a SYN's copy must wait, if it cannot go to the gate that had it before. A gate that was only offered the SYN
@@ -169,19 +147,11 @@ HOVER_INLINE Verdict seek_copy(const View& view, const Arrival& arrival) {
   return {.slow_task = SlowTask::claimed_syn};
 }
 
-// Unless the verdict refers or drops the SYN, it goes without offers. While they stay short, a SYN whose place has
-// moved must come twice to get them, which a client's does and most fakes do not. One that has had an offer has paid
-// already.
+// Only the control thread knows which gates claim a hash. A SYN that it has no time for goes without those offers.
 template <typename View>
-HOVER_INLINE Verdict ask_for_offers(const View& view, const Arrival& arrival, bool has_moved) {
+HOVER_INLINE bool may_ask_for_claimants(const View& view, const Arrival& arrival) {
   Credits& credits = view.credits(arrival.to.service);
-  const Verdict referral{.slow_task = SlowTask::claimed_syn};
-  if ((arrival.bounced && credits.roaming_syns.spend()) || credits.claimed_syns.spend()) return referral;
-  if (!has_moved || arrival.bounced) return {};
-  if (credits.passed_up.spend()) return referral;
-  if (!credits.lacks_offers.get()) return {};
-  if (!view.tables().turned_away.comes_again(arrival.hash)) return Verdict::drop(Drop::over_budget);
-  return credits.sought_syns.spend() ? referral : Verdict{};
+  return (arrival.bounced && credits.roaming_syns.spend()) || credits.claimed_syns.spend();
 }
 
 // A SYN that is placed on a dead gate must wait out that gate's answer. So one that may be dead is first offered the
@@ -194,8 +164,7 @@ HOVER_INLINE Verdict place_warily(const View& view, const Arrival& arrival, cons
       tables.route(gate).silent || !view.credits(arrival.to.service).surplus_syns.spend()) {
     return note_placed(view, arrival, placed);
   }
-  tables.recent_syns.add(arrival.hash, arrival.packet.seq, gate, true);
-  return offer_syn(tables, gate);
+  return note_offered(tables, arrival, gate);
 }
 
 // A client that still dials so long after a gate got its SYN is offered to no former choice. Nor is it to a claimant
@@ -213,7 +182,7 @@ inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { retur
 // For a SYN that has had its offers. If its place has moved, a peer may have had a copy answered by another table.
 template <typename View>
 HOVER_INLINE Verdict place_insistent(const View& view, const Arrival& arrival, const Verdict& placed, bool has_moved) {
-  if (has_moved && view.credits(arrival.to.service).sought_syns.spend()) return {.slow_task = SlowTask::claimed_syn};
+  if (has_moved && view.tables().moves.has_peers() && view.credits(arrival.to.service).sought_syns.spend()) return {.slow_task = SlowTask::claimed_syn};
   return note_placed(view, arrival, placed);
 }
 
@@ -236,18 +205,16 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
   if (is_claimed) outdate_tracked(view, arrival.hash, arrival.packet.seq);
   if (label.leg == Leg::bounce) return note_placed(view, arrival, placed);
   const bool insists = is_past_offers(view, arrival, last);
-  const bool is_lost = (insists || may_be_peers(last, arrival)) &&
-                       follows_loss<recent_attempts>(tables, arrival.hash, arrival.to.door, placed);
-  if (is_lost && !insists) return seek_copy(view, arrival);
   const bool may_be_copy = insists || !last.is_known || last.was_offered;
-  const bool has_moved = is_lost || (may_be_copy && may_have_moved(view, arrival, placed));
-  const bool is_in_doubt = has_moved || (may_be_copy && tables.moves.is_new());
-  if (insists) return place_insistent(view, arrival, placed, is_in_doubt);
-  if (is_claimed || is_in_doubt) {
-    if (const Verdict verdict = ask_for_offers(view, arrival, has_moved);
-        verdict.slow_task != SlowTask::none || verdict.reason != Drop::none)
-      return verdict;
-  }
+  const Trail trail = may_be_copy ? retrace(view, arrival, placed) : Trail{};
+  const bool has_moved = trail.next != Trail::nobody;
+  const bool is_in_doubt =
+      may_be_copy && (tables.moves.is_new() || (!trail.is_whole && tables.moves.has_reopened(arrival.to.door.pool)));
+  if (insists) return place_insistent(view, arrival, placed, has_moved || trail.follows_loss || is_in_doubt);
+  if (trail.follows_loss && may_be_peers(last, arrival) && (tables.moves.has_peers() || tables.moves.is_rehashing()))
+    return seek_copy(view, arrival);
+  if ((is_claimed || is_in_doubt) && may_ask_for_claimants(view, arrival)) return {.slow_task = SlowTask::claimed_syn};
+  if (has_moved) return note_offered(tables, arrival, backend_id(trail.next));
   return last.is_known || arrival.bounced ? note_placed(view, arrival, placed) : place_warily(view, arrival, placed);
 }
 
@@ -266,7 +233,7 @@ HOVER_INLINE Verdict place_new_syn(const View& view, const Arrival& arrival) {
   if (may_be_claimed(view, Claim::exact(arrival.hash.high())) ||
       tables.recent_syns.find(arrival.hash, arrival.packet.seq).is_known ||
       tables.moves.touches(Moves::slot_for(door.pool, slot), gate) || tables.moves.is_new() ||
-      tables.moves.has_shifted(arrival.to, arrival.hash)) {
+      tables.moves.has_shifted(arrival.to)) {
     return {};
   }
   const Route route = tables.route(gate);
