@@ -30,7 +30,7 @@ std::vector<BackendId> strew(std::vector<Backend> backends, uint32_t size) {
 }
 
 struct Plans {
-  std::vector<Backend> of_default;
+  PoolTable::Plan of_default;
   std::map<std::string_view, PoolTable::Plan> named;
   std::vector<bool> levelled = std::vector<bool>(max_backends);
 };
@@ -45,14 +45,14 @@ bool is_levelled(const SignedSet& set, BackendId member) {
 Plans plans_for(const SignedSet& set) {
   static_assert(Tables::max_slots + slots_of_named_pools <= Tables::all_slots);
   const MembersByPool pools = members_by_pool(set);
-  Plans plans{pools.at(default_name)};
-  for (const auto& [name, size] : maglev_sizes(pools)) {
+  Plans plans;
+  for (const auto& [name, size] : maglev_sizes(set, pools)) {
     PoolTable::Plan plan{.members = pools.at(name), .size = size};
     for (const Backend& member : plan.members) {
       plans.levelled[index_of(member.id)] = is_levelled(set, member.id);
       if (!set.load_weights.empty()) plan.load_weights.push_back(set.load_weights[index_of(member.id)]);
     }
-    if (name != default_name) plans.named[name] = std::move(plan);
+    (name == default_name ? plans.of_default : plans.named[name]) = std::move(plan);
   }
   return plans;
 }
@@ -117,7 +117,7 @@ TableView TableLayout::view(std::span<uint8_t> memory) const {
 
 BuiltTable build_table(const SignedSet& set, const BuiltTable& before) {
   const Plans plans = plans_for(set);
-  BuiltTable table{set.version, build_maglev(plans.of_default, usual_least_slots, set.load_weights)};
+  BuiltTable table{set.version, build_maglev_of_size(plans.of_default.members, plans.of_default.size, set.load_weights)};
   table.load_serial = set.load_serial;
   table.is_by_load = !set.load_weights.empty();
   table.levelled = plans.levelled;
@@ -138,7 +138,7 @@ BuiltTable build_table(const SignedSet& set, const BuiltTable& before) {
 
 BuiltTable build_stopgap(const SignedSet& set) {
   const Plans plans = plans_for(set);
-  BuiltTable table{set.version, strew(plans.of_default, 1U << 16)};
+  BuiltTable table{set.version, strew(plans.of_default.members, 1U << 16)};
   for (const auto& [name, plan] : plans.named)
     table.pools.emplace(name, std::make_shared<PoolTable>(plan, strew(plan.members, std::bit_floor(plan.size))));
   return table;

@@ -344,6 +344,16 @@ std::string changed_deadlines(const SignedSet& before, const SignedSet& after) {
   return some_of(changes);
 }
 
+// Balancers of 0.6.1 would ignore these, and so build other tables than their peers.
+std::vector<Row> kept_table_sizes(const SignedSet& before, const SignedSet& after, std::string_view service,
+                                  const Date& date) {
+  std::vector<Row> rows;
+  if (!after.is_upgrade_finished()) return rows;
+  for (const auto& [pool, size] : sizes_to_keep(before, after))
+    rows.push_back(pool_key(service, pool).row({.table_size = {size, date}}));
+  return rows;
+}
+
 }  // namespace
 
 SharedSet Viewer::view(const Records& records, const std::string& service) {
@@ -376,7 +386,9 @@ Effect apply_change(Records& records, const Change& change, const Date& date, ui
     if (!change.force) check_pools(change, *before, *after);
     // Every gate holds every service, and this makes them all fetch the next version.
     const bool concerns_all = change.services && before->services != after->services;
-    records = concerns_all ? result.with({fleet_key().row({.touched = {true, date}})}) : result;
+    std::vector<Row> findings = kept_table_sizes(*before, *after, change.service, date);
+    if (concerns_all) findings.push_back(fleet_key().row({.touched = {true, date}}));
+    records = findings.empty() ? result : result.with(std::move(findings));
     return compare_views(*before, *after, change.dry_run);
   } catch (const Refusal& refusal) {
     return refusal.effect();

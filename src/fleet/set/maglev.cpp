@@ -38,6 +38,11 @@ uint64_t slots_needed_by_named(const MembersByPool& pools, auto counts) {
   return slots;
 }
 
+uint32_t kept_size(const SignedSet& set, std::string_view pool) {
+  const auto kept = set.table_sizes.find(pool);
+  return kept != set.table_sizes.end() ? kept->second : 0;
+}
+
 }  // namespace
 
 uint32_t maglev_size(std::span<const Backend> backends, uint32_t least_size, uint32_t enough_each) {
@@ -109,21 +114,36 @@ MembersByPool members_by_pool(const SignedSet& set) {
 }
 
 // Only a set that was never checked, such as a join of two histories, can lack room for honest tables.
-std::map<std::string_view, uint32_t> maglev_sizes(const MembersByPool& pools) {
+TableSizes maglev_sizes(const SignedSet& set, const MembersByPool& pools) {
   const bool has_room = slots_needed_by_named(pools, is_active) <= slots_of_named_pools;
-  std::map<std::string_view, uint32_t> sizes;
-  for (uint32_t enough_each = 1U << 16;; enough_each /= 2) {
+  TableSizes sizes;
+  const auto fit = [&](uint32_t enough_each, bool keeps) {
     uint64_t total = 0;
     for (const auto& [name, members] : pools) {
       if (name == default_name) {
-        sizes[name] = maglev_size(members, usual_least_slots);
+        sizes[name] = maglev_size(members, std::max(usual_least_slots, kept_size(set, name)));
       } else {
         const uint32_t least = has_room ? least_honest_size(select(members, is_active)) : 0;
-        total += sizes[name] = maglev_size(members, least, enough_each);
+        total += sizes[name] = maglev_size(members, std::max(least, keeps ? kept_size(set, name) : 0), enough_each);
       }
     }
-    if (total <= slots_of_named_pools) return sizes;
-  }
+    return total <= slots_of_named_pools;
+  };
+  uint32_t enough_each = 1U << 16;
+  if (fit(enough_each, true)) return sizes;
+  while (!fit(enough_each, false)) enough_each /= 2;
+  return sizes;
+}
+
+TableSizes sizes_to_keep(const SignedSet& before, const SignedSet& after) {
+  const TableSizes next = maglev_sizes(after, members_by_pool(after));
+  TableSizes sizes = maglev_sizes(before, members_by_pool(before));
+  std::erase_if(sizes, [&](const auto& entry) {
+    const auto& [pool, size] = entry;
+    const auto found = next.find(pool);
+    return found == next.end() || found->second == 0 || std::max(found->second, kept_size(after, pool)) >= size;
+  });
+  return sizes;
 }
 
 void check_weights(std::span<const Backend> backends) {

@@ -48,8 +48,13 @@ struct MaglevTurn {
 using MembersByPool = std::map<std::string_view, std::vector<Backend>>;
 [[nodiscard]] MembersByPool members_by_pool(const SignedSet& set);
 
-// The size of each pool's table. If the named pools' do not fit, those with the most slots for each backend get fewer.
-[[nodiscard]] std::map<std::string_view, uint32_t> maglev_sizes(const MembersByPool& pools);
+// The size of each pool's table, which is at least what the set has kept for it. If the named pools' do not fit, they
+// keep none, and those with the most slots for each backend get fewer.
+using TableSizes = std::map<std::string_view, uint32_t>;
+[[nodiscard]] TableSizes maglev_sizes(const SignedSet& set, const MembersByPool& pools);
+
+// A new size moves every slot. These are the sizes that `after` must keep, so that no table shrinks.
+[[nodiscard]] TableSizes sizes_to_keep(const SignedSet& before, const SignedSet& after);
 
 // Throws Error if, with every member of this pool active, the lightest would get too few slots for its share to be
 // honoured.
