@@ -79,7 +79,6 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, Gate* node, const Id
   channel_.widen_query_window(query_window);
   if (tables_.key.first != keys.flow.first) tables_.epoch = tables_.counter = 0;  // They were another fleet's.
   tables_.key = keys.flow;
-  if (seals_.lost_tables() && member_.is_active()) view.be_unsure_until(host.clock_ms() + cookie_lifetime_ms);
   tables_.self = node != nullptr ? node->tables_.self : identity.address;
   std::ranges::copy(config.routers, tables_.routers);
   tables_.router_count = config.routers.size();
@@ -226,7 +225,6 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   limit_setter_.hear_bound(poll.bound, now);
   health_.note_behind(poll.doors_behind, poll.doors_left_behind);
   seals_.hear_of(poll.sealing, host_.clock_ms());
-  if (poll.members == 0 && poll.sealing == Sealing{}) seals_.hear_of_none();  // Only balancers count the members.
   PollAnswer answer{poll.serial, member_.version(), status(now)};
   answer.checkup = Checkup{release(), health_.ailments(), sealing_at(tables_, host_.clock_ms())};
   if (poll.wants_claims) {

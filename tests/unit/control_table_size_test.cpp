@@ -1,4 +1,5 @@
 // A pool's Maglev table does not shrink, since a new size moves every slot.
+#include "fleet/base/text.hpp"
 #include "fleet/records/view.hpp"
 #include "fleet/set/maglev.hpp"
 #include "unit/edits.hpp"

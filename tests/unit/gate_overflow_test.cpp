@@ -94,10 +94,10 @@ struct FloodedGate : ::testing::Test {
     flood(bench, 4 * overflow_size());
     bench.pass(1s);
   }
-  // A process starts on a host that has lost its disk.
-  Seals boot() {
+  // A process starts with new tables.
+  Seals boot(ByteView file = {}) {
     const uint64_t life = std::exchange(bench.tables().life, 0);
-    return {bench.view(), life, ByteView{}, bench.clock_ms()};
+    return {bench.view(), life, file, bench.clock_ms()};
   }
 
   ModelBench bench;
@@ -105,7 +105,8 @@ struct FloodedGate : ::testing::Test {
 };
 
 TEST_F(FloodedGate, AHandshakeStillOpensAfterAFloodThatOverrunsTheOverflow) {
-  boot().hear_of_none();
+  boot();
+  bench.pass(71min);
   client.dial();
   overrun();
   EXPECT_EQ(client.say("hello"), opened);
@@ -118,28 +119,25 @@ TEST_F(FloodedGate, ACookieThatWasNeverGivenOutOpensNothingEvenThen) {
 }
 
 // The guess stands for the one old cookie in 512 that has a good seal.
-TEST_F(FloodedGate, AGateThatHasGuessedItsSealsTakesOnlyTheCookiesThatItRemembers) {
-  Seals seals = boot();
-  seals.hear_of({}, bench.clock_ms());
-  overrun();
-  guess_cookie(client);
-  EXPECT_EQ(client.say("read by the last boot"), bounced);
-  Client fresh(bench, 2, false);
-  fresh.dial();
-  push_out(fresh);
-  EXPECT_EQ(fresh.say("hello"), opened);
-}
-
-TEST_F(FloodedGate, AHandshakeThatEarlierProgramsPushedOutWithNoOverflowStillOpens) {
-  client.dial();
-  push_out(client);
-  std::memset(static_cast<void*>(bench.view().overflow), 0, Overflow::size_for(bench.view().layout.rows));
-  const Seals seals(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());
-  EXPECT_EQ(client.say("hello"), opened);
+TEST_F(FloodedGate, WithNewTablesItTakesOnlyTheCookiesThatItRemembersWhateverItHasBeenTold) {
+  const Bytes old_file = boot().take_to_store(bench.clock_ms()).value();
+  uint32_t port = 1;
+  for (const auto& [file, told] : {std::pair{Bytes{}, Sealing{}}, {Bytes{}, Sealing{7, 7}}, {old_file, Sealing{}}}) {
+    bench.pass(71min);
+    boot(file).hear_of(told, bench.clock_ms());
+    overrun();
+    Client old(bench, ++port, false);
+    guess_cookie(old);
+    EXPECT_EQ(old.say("read by the last boot"), bounced);
+    Client fresh(bench, ++port, false);
+    fresh.dial();
+    push_out(fresh);
+    EXPECT_EQ(fresh.say("hello"), opened);
+  }
 }
 
 TEST_F(FloodedGate, AHandshakeOutlastsTheLossOfTheProcessAndItsFileAndManyTurns) {
-  boot().hear_of_none();
+  boot();
   client.dial();
   push_out(client);
   const Seals next(bench.view(), bench.tables().life, ByteView{}, bench.clock_ms());

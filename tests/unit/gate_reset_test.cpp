@@ -116,7 +116,8 @@ TEST_P(Resets, AfterRebootsAndFloodsNoOldHandshakeIsAcceptedAndEachWithAStampIsR
   }
 }
 
-TEST_P(Resets, AGateThatLostItsTablesOpensWhatItHadAnswered) {
+// It has lost its spent cookies too, so it cannot know that the server has not read this message already.
+TEST_P(Resets, AGateThatLostItsTablesResetsWhatItHadAnswered) {
   reboot(0);
   reboot(1);
   run_for(2s);
@@ -126,8 +127,8 @@ TEST_P(Resets, AGateThatLostItsTablesOpensWhatItHadAnswered) {
   --its_host.life;
   start_gate(waiting.backend, true);
   run_for(2s);
-  send(1, waiting.from_client());
-  EXPECT_TRUE(its_host.sockets.contains(waiting.flow));
+  EXPECT_TRUE(is_reset_by(waiting.from_client()));
+  EXPECT_FALSE(its_host.sockets.contains(waiting.flow));
 }
 
 TEST_P(Resets, AfterARebootThatLosesTheDiskAPeersEntryIsProof) {

@@ -1,4 +1,4 @@
-// A cookie is good for the rest of its boot, whatever the gate loses but not all at once, and in no later boot.
+// A cookie is good for as long as the gate's tables last, and with no later ones.
 #include "gate/handshake/seals.hpp"
 #include "unit/known_issue.hpp"
 
@@ -11,10 +11,9 @@ namespace {
 
 struct SealsOfAHost : ::testing::Test {
   // A process starts, and writes its file.
-  bool start() {
+  void start() {
     Seals seals(host.view(), host.life, disk, host.clock_ms());
     disk = seals.take_to_store(host.clock_ms()).value();
-    return seals.lost_tables();
   }
   Sealing sealing() { return sealing_at(host.tables(), host.clock_ms()); }
 
@@ -28,7 +27,7 @@ TEST_F(SealsOfAHost, TheNextTwoBootsAcceptNoPeriodThatThisOneMayHaveUsedWhatever
   for (uint64_t boot = 0; boot < 5'000; ++boot) {
     host.reboot();
     now = Instant{} + remix(boot) % 100'000 * 1min;
-    EXPECT_FALSE(start());
+    start();
     for (const Sealing& old : earlier) {
       ASSERT_EQ(sealing().life, old.life);
       // The old boot may have gone one period past its file, and this one accepts one period back.
@@ -39,18 +38,19 @@ TEST_F(SealsOfAHost, TheNextTwoBootsAcceptNoPeriodThatThisOneMayHaveUsedWhatever
   }
 }
 
-TEST_F(SealsOfAHost, EitherTheTablesOrTheFileKeepThem) {
+TEST_F(SealsOfAHost, TheTablesKeepThemAndNewTablesGetNewOnes) {
   start();
   host.reboot();
   start();
   const Sealing before = sealing();
   disk.clear();
-  EXPECT_FALSE(start());
+  start();
   EXPECT_EQ(sealing(), before);
   host.tables().life = 0;
   host.tables().sealing = {};
-  EXPECT_TRUE(start());
-  EXPECT_EQ(sealing(), before);
+  start();
+  EXPECT_EQ(sealing().life, before.life);
+  EXPECT_GE((sealing().period + 0U - before.period) % Cookie::seals, 16U);
 }
 
 TEST_F(SealsOfAHost, WithoutTheFileTheFirstBalancerThatKnowsThemIsBelievedUnlessASynHasBeenAnswered) {

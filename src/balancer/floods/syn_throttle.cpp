@@ -33,7 +33,8 @@ double fair_share(std::vector<double> wants, double room) {
 
 }  // namespace
 
-void SynThrottle::tick(Duration elapsed, const PollTally& polls, const PacketCounts& packets, uint64_t opened, size_t balancers) {
+void SynThrottle::tick(Duration elapsed, const PollTally& polls, const PacketCounts& packets, uint64_t opened,
+                       size_t balancers) {
   counted_for_ += elapsed;
   if (counted_for_ < step_time) return;
   const Totals totals{polls, packets.forwarded + packets.drops[Drop::first_syn], opened};

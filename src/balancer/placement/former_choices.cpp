@@ -9,7 +9,8 @@ void FormerChoices::note_split(uint32_t entrance, const Split& next) {
     const Split::Way before = former.way_for(from);
     const Split::Way after = next.way_for(from);
     const uint32_t end = std::min(before.end, after.end);
-    if (before.door.pool != after.door.pool && before.door.pool != empty_pool) tables_.moves.note_split(entrance, {before.door, from, end});
+    if (before.door.pool != after.door.pool && before.door.pool != empty_pool)
+      tables_.moves.note_split(entrance, {before.door, from, end});
     from = end;
   }
 }

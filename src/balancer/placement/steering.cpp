@@ -117,7 +117,8 @@ TableView TableLayout::view(std::span<uint8_t> memory) const {
 
 BuiltTable build_table(const SignedSet& set, const BuiltTable& before) {
   const Plans plans = plans_for(set);
-  BuiltTable table{set.version, build_maglev_of_size(plans.of_default.members, plans.of_default.size, set.load_weights)};
+  BuiltTable table{set.version,
+                   build_maglev_of_size(plans.of_default.members, plans.of_default.size, set.load_weights)};
   table.load_serial = set.load_serial;
   table.is_by_load = !set.load_weights.empty();
   table.levelled = plans.levelled;

@@ -51,7 +51,7 @@ class SynSearch {
   DropCounts& drops_;
   Budget datagrams_{datagrams_per_second};
   std::deque<Search> searches_;
-  size_t unasked_ = 0;  // They are the last.
+  size_t unasked_ = 0;                         // They are the last.
   uint64_t first_serial_ = uint64_t{3} << 62;  // Of the first search. The rest follow in order.
 };
 

@@ -191,13 +191,15 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   store16(outer + 20, first_path_port + job.tables.paths.depart(verdict.label, hash, length, outer + outer_size));
   ++job.counts.forwarded;
   // A packet that came with a label has been observed already.
-  if (job.packet_at != ethernet_size + tunnel_overhead) job.observe(ethernet_size + tunnel_overhead, verdict.fate(), verdict.label.backend);
+  if (job.packet_at != ethernet_size + tunnel_overhead)
+    job.observe(ethernet_size + tunnel_overhead, verdict.fate(), verdict.label.backend);
   return leave_by(job.context, way.outlet());
 }
 
 HOVER_INLINE int shed_or_send(const Job& job, const Arrival& arrival, const Verdict& verdict) {
   const Packet& packet = arrival.packet;
-  if (packet.opens() && !arrival.bounced && job.tables.syn_sieve.sheds(arrival.hash, packet.seq, false, arrival.to.service))
+  if (packet.opens() && !arrival.bounced &&
+      job.tables.syn_sieve.sheds(arrival.hash, packet.seq, false, arrival.to.service))
     return job.drop(Drop::first_syn);
   return send_back(job, verdict, arrival.hash, packet.length, packet.destination.is_ipv4());
 }
@@ -265,7 +267,8 @@ extern "C" [[gnu::noinline]] int hover_begin_trail(CaseWords* words) {
   return 0;
 }
 
-extern "C" [[gnu::noinline]] int hover_add_former_gates(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots, uint32_t buffer) {
+extern "C" [[gnu::noinline]] int hover_add_former_gates(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots,
+                                                        uint32_t buffer) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
@@ -274,12 +277,14 @@ extern "C" [[gnu::noinline]] int hover_add_former_gates(CaseWords* words, uint32
   return 0;
 }
 
-extern "C" [[gnu::noinline]] int hover_find_loss(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots, uint32_t buffer) {
+extern "C" [[gnu::noinline]] int hover_find_loss(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots,
+                                                 uint32_t buffer) {
   using namespace hover;
   const auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
-  if (follows_loss(*tables, one.arrival.hash, {{door, pool}, Stretch::unpack(slots), buffer}, one.trail.placed)) one.trail.follows_loss = true;
+  if (follows_loss(*tables, one.arrival.hash, {{door, pool}, Stretch::unpack(slots), buffer}, one.trail.placed))
+    one.trail.follows_loss = true;
   return 0;
 }
 

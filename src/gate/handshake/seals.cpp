@@ -54,7 +54,7 @@ Seals::Seals(const GateView& gate, uint64_t life, ByteView stored, uint64_t cloc
   reader.read(earlier);
   reader.read(periods);
   if (periods.check == checked(periods).check) {
-    former_ = earlier.life == life ? periods.former : periods.latest;
+    former_ = earlier.life == life && tables_.life == life ? periods.former : periods.latest;
     latest_ = periods.latest;
   }
   // Any number of these end the file. A damaged one reprieves no cookie, so they have no check.
@@ -69,21 +69,12 @@ Seals::Seals(const GateView& gate, uint64_t life, ByteView stored, uint64_t cloc
     reprieves_[key] = answered_ms;
   list_pending(clock_ms);
 
-  const bool has_overflow = std::exchange(gate.overflow->life, life) == life;
-  if (std::exchange(gate.tables->life, life) == life) {
-    // The earlier programs run on until this process has loaded its own.
-    if (!has_overflow) gate.overflow->incomplete_until_ms.set(clock_ms + 2 * uint64_t{cookie_lifetime_ms});
-    return;
-  }
+  gate.overflow->life = life;
+  if (std::exchange(tables_.life, life) == life) return;
+  gate.overflow->wary_until_ms.set(clock_ms + 2 * uint64_t{cookie_lifetime_ms});
   tables_.sealing = {life};
   is_a_guess_ = earlier.format != StoredSeals::current_format || earlier.check != checked(earlier).check;
-  if (is_a_guess_) {
-    gate.overflow->wary_until_ms.set(clock_ms + 2 * uint64_t{cookie_lifetime_ms});
-    return;
-  }
-  tables_.sealing = earlier.origin;
-  lost_tables_ = earlier.life == life;
-  if (!lost_tables_) go_on_from({earlier.origin.life, earlier.period}, clock_ms);
+  if (!is_a_guess_) go_on_from({earlier.origin.life, earlier.period}, clock_ms);
 }
 
 // A balancer's word, or an older file, has only one period, which may be one behind.
@@ -99,10 +90,7 @@ void Seals::hear_of(const Sealing& former, uint64_t clock_ms) {
   is_a_guess_ = false;
   stored_period_.reset();
   go_on_from(former, clock_ms);
-  gate_.overflow->wary_until_ms.set(0);
 }
-
-void Seals::hear_of_none() const { gate_.overflow->wary_until_ms.set(0); }
 
 void Seals::go_on_from(const Sealing& former, uint64_t clock_ms) {
   tables_.last_boot = {former.life, static_cast<uint16_t>(former.period + 1)};

@@ -12,21 +12,17 @@ namespace hover {
 // Keeps one boot's cookies from passing for the next one's, and good within their own.
 //
 // A seal counts periods of time, and the count goes on from boot to boot, so two boots never agree on one. A host that
-// has lost the file learns the count from a balancer or a controller. If none knows it, one old cookie in 512
-// would pass, so the gate takes none that it does not remember.
+// has lost the file learns the count from a balancer or a controller. But any of those may be out of date, and one old
+// cookie in 512 then has a good seal. So while cookies from before its tables may be about, a gate takes only those
+// that it remembers (journal/handshake/new-tables.md).
 class Seals {
  public:
   // It sets the tables' life and sealing, unless an earlier process of this `life` has. `stored` may be damaged.
   Seals(const GateView& gate, uint64_t life, ByteView stored, uint64_t clock_ms);
 
-  // Whether an earlier process of this boot may have answered SYNs that the tables know nothing of.
-  [[nodiscard]] bool lost_tables() const { return lost_tables_; }
-
   // Takes the sealing that a poller last heard from this backend. It counts only if the file was lost, and only until
   // a SYN has been answered, whose cookie it would make void.
   void hear_of(const Sealing& former, uint64_t clock_ms);
-  // A controller keeps every backend's sealing on its disk. If it has none, this backend is new.
-  void hear_of_none() const;
   void note_answered_syn() { is_a_guess_ = false; }
 
   // Ends the period early whenever an eighth of the spent cookies have been replaced. A cookie is then void before it
@@ -56,7 +52,6 @@ class Seals {
   std::optional<Periods> former_;                  // None if the file lacked them.
   Periods latest_{};                               // The same, but with this boot's.
   std::optional<uint16_t> stored_period_;
-  bool lost_tables_ = false;
   bool is_a_guess_ = false;
 };
 

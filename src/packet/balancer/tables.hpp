@@ -95,10 +95,10 @@ struct alignas(64) Credits {
   Credit surplus_syns;  // SYNs that a gate is asked to pass on, since it is over its share.
   Credit roaming_syns;  // Rounds in which a gate may pass a SYN on, since it is crowded.
   Credit fragments;
-  Credit calm;                // Packets that nothing speaks for. Once they have used it up, this is a flood.
-  Credit second_tries;        // Lookups for the flows that come again in a flood.
-  Credit early;               // And for those that come again while the filter cannot judge them.
-  Credit passed_up;           // The same, once XDP has judged so. It has just marked them, so a thread cannot tell.
+  Credit calm;          // Packets that nothing speaks for. Once they have used it up, this is a flood.
+  Credit second_tries;  // Lookups for the flows that come again in a flood.
+  Credit early;         // And for those that come again while the filter cannot judge them.
+  Credit passed_up;     // The same, once XDP has judged so. It has just marked them, so a thread cannot tell.
   Credit fragments_by_source[sources];     // Their own shares, which come before `fragments`.
   Credit fragments_by_address[addresses];  // These come after it, so a flood on one address leaves the others some.
 };
@@ -253,7 +253,7 @@ struct Tables {
   // The default pool's slots come first, and the other pools' follow.
   static constexpr uint32_t max_slots = Moves::max_slots;
   static constexpr uint32_t all_slots = 3 * max_slots;
-  static constexpr uint32_t retired_buffer = 2;  // It keeps the tables that ones of another size have replaced.
+  static constexpr uint32_t retired_buffer = 2;      // It keeps the tables that ones of another size have replaced.
   static constexpr uint32_t standby_slots = 16'384;  // Any other pool has one for each member.
   static constexpr uint32_t all_standby_slots = standby_slots + max_backends;
 

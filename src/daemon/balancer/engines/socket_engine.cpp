@@ -170,7 +170,8 @@ void SocketEngine::Worker::observe(const Verdict& verdict, ByteView packet) {
 void SocketEngine::Worker::act(Verdict verdict, const Arrival& arrival, std::span<uint8_t> datagram,
                                const Backlog& backlog) {
   if (verdict.reason == Drop::probe) return;
-  const bool is_syn = arrival.packet.opens() && !arrival.bounced && (verdict.reason == Drop::none || verdict.reason == Drop::no_backend);
+  const bool is_syn = arrival.packet.opens() && !arrival.bounced &&
+                      (verdict.reason == Drop::none || verdict.reason == Drop::no_backend);
   const bool is_behind = is_syn && backlog.stands() && !view_.tables().loads.is_spared(arrival.to.service);
   if (is_syn && view_.tables().syn_sieve.sheds(arrival.hash, arrival.packet.seq, is_behind, arrival.to.service)) {
     verdict = Verdict::drop(Drop::first_syn);

@@ -20,7 +20,8 @@ struct RecentTable {
   };
   [[nodiscard]] HOVER_INLINE Slot slot_for(const Tables& tables, FlowHash hash, uint32_t attempt) const {
     const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
-    return {tables.in_slot(bounded(buffer, Tables::retired_buffer + 1), slots.first + slot), Moves::slot_for(door.pool, slot)};
+    return {tables.in_slot(bounded(buffer, Tables::retired_buffer + 1), slots.first + slot),
+            Moves::slot_for(door.pool, slot)};
   }
 };
 

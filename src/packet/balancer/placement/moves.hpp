@@ -185,7 +185,7 @@ class Moves {
   Shared<Mark> reopenings_[pool_numbers];
   Shared<uint64_t> splits_[DoorTable::numbers][former_doors];  // With the next: | what: 46 | its mark's beat: 18 |
   Shared<uint64_t> tables_[pool_numbers][former_tables];
-  Shared<uint64_t> slots_[max_slots];            // Two marks, the later in the low half.
+  Shared<uint64_t> slots_[max_slots];  // Two marks, the later in the low half.
 };
 
 }  // namespace hover

@@ -98,9 +98,10 @@ struct Trail {
 template <typename View>
 HOVER_INLINE void add_former_gates(const View& view, const Arrival& syn, const RecentTable& table, Trail& trail) {
   const Tables& tables = view.tables();
-  const bool is_whole = for_each_recent_choice(tables, syn.hash, table, [&](BackendId gate) __attribute__((always_inline)) {
-    if (trail.would_take(tables, syn, gate) && may_have_answered(view, syn.hash, gate)) trail.next = index_of(gate);
-  });
+  const bool is_whole =
+      for_each_recent_choice(tables, syn.hash, table, [&](BackendId gate) __attribute__((always_inline)) {
+        if (trail.would_take(tables, syn, gate) && may_have_answered(view, syn.hash, gate)) trail.next = index_of(gate);
+      });
   if (!is_whole) trail.is_whole = false;
 }
 
@@ -182,7 +183,8 @@ inline Verdict afresh(const TableView& /*view*/, const Verdict& verdict) { retur
 // For a SYN that has had its offers. If its place has moved, a peer may have had a copy answered by another table.
 template <typename View>
 HOVER_INLINE Verdict place_insistent(const View& view, const Arrival& arrival, const Verdict& placed, bool has_moved) {
-  if (has_moved && view.tables().moves.has_peers() && view.credits(arrival.to.service).sought_syns.spend()) return {.slow_task = SlowTask::claimed_syn};
+  if (has_moved && view.tables().moves.has_peers() && view.credits(arrival.to.service).sought_syns.spend())
+    return {.slow_task = SlowTask::claimed_syn};
   return note_placed(view, arrival, placed);
 }
 

@@ -73,9 +73,9 @@ struct Reprieve {
 // The rows follow it in memory, and then the reprieves, which only the process uses. The programs hold it for the next
 // process, and zeroed memory is valid.
 struct alignas(64) Overflow {
-  uint64_t life;                         // As in GateTables, once a process has seen it.
-  Shared<uint64_t> incomplete_until_ms;  // Programs that kept no overflow may have pushed out any handshake.
-  Shared<uint64_t> wary_until_ms;        // An earlier boot's cookies may pass the seals, so none counts as forgotten.
+  uint64_t life;  // As in GateTables, once a process has seen it.
+  uint64_t unused;
+  Shared<uint64_t> wary_until_ms;  // Cookies from before these tables may pass the seals, so none counts as forgotten.
   uint32_t reprieve_count;
 
   // Reprieves take their room from the spent cookies, so a flood's fakes must not get one each.
@@ -100,9 +100,7 @@ struct alignas(64) Overflow {
 
   [[nodiscard]] HOVER_INLINE Recall recall(uint64_t name, uint32_t cookie, uint32_t cache_rows, uint64_t now_ms) {
     const Recall found = row(name, cache_rows).recall(name, cookie, now_ms);
-    if (found == Recall::kept) return found;
-    if (now_ms < wary_until_ms.get()) return Recall::none;
-    return now_ms < incomplete_until_ms.get() ? Recall::forgotten : found;
+    return found == Recall::forgotten && now_ms < wary_until_ms.get() ? Recall::none : found;
   }
 };
 
