@@ -1,5 +1,4 @@
 // A pool's Maglev table does not shrink, since a new size moves every slot.
-#include "fleet/base/text.hpp"
 #include "fleet/records/view.hpp"
 #include "fleet/set/maglev.hpp"
 #include "unit/edits.hpp"
@@ -13,9 +12,7 @@ struct TableSize : Edits {
     for (Target& target : all) target = {.address = {from++}, .pool = pool};
     return all;
   }
-  void seed() {
-    commit([](Draft& draft) { draft.seed({.ipv4 = *parse_address("192.0.2.1"), .ports = {443}}); });
-  }
+  void finish_upgrade() { ASSERT_EQ(ask({.op = Op::finish_upgrade}).ruling, Ruling::done); }
   void lose(const std::vector<Target>& some) {
     std::vector<Target> named;
     for (const Target& target : some) named.push_back({target.address});
@@ -28,7 +25,7 @@ struct TableSize : Edits {
 };
 
 TEST_F(TableSize, OutlastsTheLossOfAZoneAndStillGrows) {
-  seed();
+  finish_upgrade();
   ASSERT_EQ(ask({.targets = backends(1, 1'800)}).ruling, Ruling::done);
   ASSERT_EQ(size_of("default"), 262'139);
   lose(backends(1, 600));
@@ -38,7 +35,7 @@ TEST_F(TableSize, OutlastsTheLossOfAZoneAndStillGrows) {
 }
 
 TEST_F(TableSize, OfANamedPoolOutlastsADrain) {
-  seed();
+  finish_upgrade();
   ASSERT_EQ(ask({.targets = backends(1, 6, "canary")}).ruling, Ruling::done);
   ASSERT_EQ(size_of("canary"), 1'021);
   ask({.op = Op::drain, .targets = {{{1}}}, .force = true});

@@ -18,6 +18,8 @@ extern "C" {
 [[gnu::section(".maps")]] PerCpuValue counts_map;
 [[gnu::section(".rodata")]] extern const volatile hover::XdpConstants constants = {};
 
+[[gnu::noinline]] int hover_may_have_answered(uint64_t hash, uint32_t gate);
+
 }  // extern "C"
 
 namespace hover {
@@ -45,6 +47,10 @@ struct XdpView {
     copy_verdict(verdict, view.one->verdict);
     asm volatile("" ::: "memory");
     return view.one->verdict;
+  }
+  // Inlined in a loop, its index would be put on the stack, where Linux 6.1 forgets its bounds.
+  HOVER_INLINE friend bool may_have_answered(const XdpView& /*view*/, const FlowHash& hash, BackendId gate) {
+    return hover_may_have_answered(hash.bits, index_of(gate)) != 0;
   }
   // hover_retrace_syn() has done it. If the table's choice has changed since, that is a move too.
   HOVER_INLINE friend const Trail& retrace(const XdpView& view, const Arrival& syn, const Verdict& placed) {
@@ -267,23 +273,28 @@ extern "C" [[gnu::noinline]] int hover_begin_trail(CaseWords* words) {
   return 0;
 }
 
-extern "C" [[gnu::noinline]] int hover_add_former_gates(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots,
-                                                        uint32_t buffer) {
+extern "C" [[gnu::noinline]] int hover_may_have_answered(uint64_t hash, uint32_t gate) {
+  using namespace hover;
+  auto* tables = only_value<Tables>(&tables_map);
+  return tables != nullptr && may_have_answered<XdpView>({tables}, {hash}, backend_id(gate)) ? 1 : 0;
+}
+
+extern "C" [[gnu::noinline]] int hover_add_former_gates(CaseWords* words, uint32_t door, uint32_t pool,
+                                                        uint64_t slots) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
-  add_former_gates(XdpView{tables}, one.arrival, {{door, pool}, Stretch::unpack(slots), buffer}, one.trail);
+  add_former_gates(XdpView{tables}, one.arrival, {{door, pool}, Stretch::unpack(slots)}, one.trail);
   return 0;
 }
 
-extern "C" [[gnu::noinline]] int hover_find_loss(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots,
-                                                 uint32_t buffer) {
+extern "C" [[gnu::noinline]] int hover_find_loss(CaseWords* words, uint32_t door, uint32_t pool, uint64_t slots) {
   using namespace hover;
   const auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
-  if (follows_loss(*tables, one.arrival.hash, {{door, pool}, Stretch::unpack(slots), buffer}, one.trail.placed))
+  if (follows_loss(*tables, one.arrival.hash, {{door, pool}, Stretch::unpack(slots)}, one.trail.placed))
     one.trail.follows_loss = true;
   return 0;
 }
@@ -294,8 +305,8 @@ extern "C" [[gnu::noinline]] int hover_retrace_syn(CaseWords* words) {
   if (words == nullptr || tables == nullptr) return 0;
   const Case& one = *reinterpret_cast<Case*>(words->words);
   for_each_recent_table(*tables, one.arrival, [&](const RecentTable& table) __attribute__((always_inline)) {
-    hover_add_former_gates(words, table.door.value, table.door.pool, table.slots.pack(), table.buffer);
-    hover_find_loss(words, table.door.value, table.door.pool, table.slots.pack(), table.buffer);
+    hover_add_former_gates(words, table.door.value, table.door.pool, table.slots.pack());
+    hover_find_loss(words, table.door.value, table.door.pool, table.slots.pack());
   });
   return 0;
 }

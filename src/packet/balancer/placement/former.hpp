@@ -8,11 +8,16 @@ namespace hover {
 // The attempts of a first round that use the table. The last uses the standby list.
 inline constexpr uint32_t table_attempts = attempts_per_round - 1;
 
+// Steps a loop's counter. The compiler would otherwise test it first, which makes a jump that Linux 6.1 refuses.
+HOVER_INLINE void advance(uint32_t& counter) {
+  ++counter;
+  asm volatile("" : "+r"(counter));
+}
+
 // A table that may have placed a flow in the last seconds, and the door of its pool at which the flow came.
 struct RecentTable {
   DoorIndex door;
-  Stretch slots;
-  uint32_t buffer = 0;
+  Stretch slots;  // Counted through all the buffers.
 
   struct Slot {
     BackendId gate = {};
@@ -20,7 +25,8 @@ struct RecentTable {
   };
   [[nodiscard]] HOVER_INLINE Slot slot_for(const Tables& tables, FlowHash hash, uint32_t attempt) const {
     const uint32_t slot = scale(bits_for_attempt(tables, hash, attempt), slots.size);
-    return {tables.in_slot(bounded(buffer, Tables::retired_buffer + 1), slots.first + slot),
+    const auto* all = reinterpret_cast<const Shared<BackendId>*>(tables.maglev);
+    return {all[bounded(slots.first + slot, sizeof tables.maglev / sizeof *all)].get(),
             Moves::slot_for(door.pool, slot)};
   }
 };
@@ -31,7 +37,7 @@ HOVER_INLINE void for_each_recent_table(const Tables& tables, const Arrival& arr
   const Moves& moves = tables.moves;
   if (!moves.any()) return;
 #pragma GCC unroll 1
-  for (uint32_t doors_ago = 0; doors_ago <= Moves::former_doors; ++doors_ago) {
+  for (uint32_t doors_ago = 0; doors_ago <= Moves::former_doors; advance(doors_ago)) {
     DoorIndex door = arrival.to.door;
     if (doors_ago != 0) {
       const Moves::Entry entry = moves.former_door(arrival.to.entrance, doors_ago - 1);
@@ -41,15 +47,16 @@ HOVER_INLINE void for_each_recent_table(const Tables& tables, const Arrival& arr
       door = former.door;
     }
 #pragma GCC unroll 1
-    for (uint32_t sizes_ago = 0; sizes_ago <= Moves::former_tables; ++sizes_ago) {
+    for (uint32_t sizes_ago = 0; sizes_ago <= Moves::former_tables; advance(sizes_ago)) {
       const LiveTable live = LiveTable::unpack(tables.live_table.get());
-      RecentTable table{door, tables.slots_of(door.pool, live), live.buffer};
+      Stretch slots = tables.slots_of(door.pool, live);
       if (sizes_ago != 0) {
         const Moves::Entry entry = moves.former_table(door.pool, sizes_ago - 1);
         if (!entry.is_recent) break;
-        table = {door, Stretch::unpack_short(entry.what), Tables::retired_buffer};
+        slots = Stretch::unpack_short(entry.what);
       }
-      if (table.slots.size != 0) visit(table);
+      slots.first += (sizes_ago == 0 ? live.buffer : Tables::retired_buffer) * Tables::all_slots;
+      if (slots.size != 0) visit(RecentTable{door, slots});
     }
   }
 }
@@ -69,10 +76,10 @@ HOVER_INLINE bool for_each_recent_choice(const Tables& tables, const FlowHash& h
                                          Visit visit) {
   const DoorIndex& door = table.door;
 #pragma GCC unroll 1
-  for (uint32_t attempt = 0; attempt < table_attempts; ++attempt) {
+  for (uint32_t attempt = 0; attempt < table_attempts; advance(attempt)) {
     const RecentTable::Slot slot = table.slot_for(tables, hash, attempt);
     bool is_last = !may_have_been_shut(tables, door, slot.gate);
-#pragma GCC unroll 1
+#pragma GCC unroll 2
     for (uint32_t moves_ago = 0; moves_ago < Moves::former_gates; ++moves_ago) {
       const Moves::Former former = tables.moves.of_slot(slot.marks, moves_ago);
       if (!former.is_recent) break;

@@ -59,9 +59,9 @@ HOVER_INLINE bool may_be_peers(const RecentSyns::Memory& last, const Arrival& ar
 // another balancer. None beyond the first open one is waited for, or the waits of a bad minute would add up.
 HOVER_INLINE bool follows_loss(const Tables& tables, const FlowHash& hash, const RecentTable& table, uint32_t placed) {
 #pragma GCC unroll 1
-  for (uint32_t attempt = 0; attempt < table_attempts; ++attempt) {
+  for (uint32_t attempt = 0; attempt < table_attempts; advance(attempt)) {
     const RecentTable::Slot slot = table.slot_for(tables, hash, attempt);
-#pragma GCC unroll 1
+#pragma GCC unroll 2
     for (uint32_t moves_ago = 0; moves_ago < Moves::former_gates; ++moves_ago) {
       const Moves::Former former = tables.moves.of_slot(slot.marks, moves_ago);
       if (!former.is_recent) break;
@@ -97,10 +97,10 @@ struct Trail {
 
 template <typename View>
 HOVER_INLINE void add_former_gates(const View& view, const Arrival& syn, const RecentTable& table, Trail& trail) {
-  const Tables& tables = view.tables();
   const bool is_whole =
-      for_each_recent_choice(tables, syn.hash, table, [&](BackendId gate) __attribute__((always_inline)) {
-        if (trail.would_take(tables, syn, gate) && may_have_answered(view, syn.hash, gate)) trail.next = index_of(gate);
+      for_each_recent_choice(view.tables(), syn.hash, table, [&](BackendId gate) __attribute__((always_inline)) {
+        if (trail.would_take(view.tables(), syn, gate) && may_have_answered(view, syn.hash, gate))
+          trail.next = index_of(gate);
       });
   if (!is_whole) trail.is_whole = false;
 }
