@@ -6,12 +6,10 @@ import time
 
 from balancer_kit import wired
 from calls_kit import TRIGGER
-from known import known_issue
 
 from ..record.answers_check import ROUND_TRIP_S, Phones
 
 
-@known_issue("Handshakes")
 @TRIGGER
 def test_a_short_pause_lets_no_second_backend_answer(tmp_path, trigger):
     with wired(tmp_path / "lab", "--engine", "xdp", backends=5) as fleet:
