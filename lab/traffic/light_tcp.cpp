@@ -1,5 +1,7 @@
 #include "lab/traffic/light_tcp.hpp"
 
+#include "lab/traffic/pf.hpp"
+
 namespace hover::lab {
 namespace {
 
@@ -97,6 +99,7 @@ LightTcp::News LightTcp::finish_handshake(const Packet& packet, Micros now, Outp
   open_ = true;
   handset_.timestamps &= packet.timestamp_at != 0;
   echo_ = packet.timestamp;
+  echo_at_ = now;
   expected_ = packet.seq + 1;
   if (retries_ == 0) timeout_ = now - dialed_at_ + least_timeout;
   take_ack(packet, now);
@@ -126,13 +129,14 @@ LightTcp::News LightTcp::receive(const Packet& packet, std::string_view payload,
     return {};
   }
   const bool timed = handset_.timestamps && packet.timestamp_at != 0;
+  if (timed && is_too_far_for_pf(echo_, packet.timestamp, std::chrono::microseconds(now - echo_at_))) return {};
   const bool is_next = between(packet.seq, expected_, packet.end_seq());
   if (packet.has(tcp::syn) || (timed && after(echo_, packet.timestamp)) || (!in_window && !is_next)) {
     out.push_back(segment(next_, tcp::ack, now));
     return {};
   }
   if (!packet.has(tcp::ack) || after(packet.ack, next_)) return {};
-  if (timed && is_next) echo_ = packet.timestamp;
+  if (timed && is_next) echo_ = packet.timestamp, echo_at_ = now;
   const bool recovers = retries_ > 0 && after(packet.ack, acknowledged_);
   take_ack(packet, now);
 

@@ -10,9 +10,9 @@
 
 namespace hover::lab {
 
-// The client's end of one TCP connection, with Linux's timers and its rules for resets and old timestamps. It has no
-// SACK, no window scaling and a fixed congestion window. It makes no system call: each method appends the segments to
-// send, without their addresses, and tick() must be called at due().
+// The client's end of one TCP connection, with Linux's timers and its rules for resets and old timestamps, behind pf.
+// It has no SACK, no window scaling and a fixed congestion window. It makes no system call: each method appends the
+// segments to send, without their addresses, and tick() must be called at due().
 class LightTcp {
  public:
   using Output = std::vector<Segment>;
@@ -50,6 +50,7 @@ class LightTcp {
   uint32_t next_;
   uint32_t expected_ = 0;
   uint32_t echo_ = 0;
+  Micros echo_at_ = 0;
   Micros dialed_at_;
   Micros timeout_ = one_second;
   Micros due_ = end_of_time;

@@ -110,6 +110,7 @@ void Gate::follow_standing(Instant now) {
     if (!newcomer_.is_new()) service_closing_.follow(member_.services(), member_.former_doors());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
     tables_.stamps = standing.stamps;
+    tables_.counts_stalls = member_.set() && member_.set()->is_upgrade_finished();
   }
   member_.set_holding(newcomer_.is_new());
   if (knows && standing.entry.is_member() && !must_keep_id()) {

@@ -29,6 +29,7 @@ void Client::dial() {
   header_.window = tag_ = world_.calls.dialled(flow());
   TcpSocket::Setup setup{header_, static_cast<uint32_t>(dice.next())};
   if (dice.chance(0.8)) setup.timestamp_offset = dice.next();
+  setup.is_behind_pf = tag_ % 2 == 0 && !world_.plan.is_mid_upgrade;
   socket_.emplace(setup, world_.time.now());
   connected_ = answered_ = vanished_ = waits_ = false;
   meddling_ = Meddling::none;

@@ -76,7 +76,8 @@ void ServerKernel::open(const Incoming& in, const Terms& terms) {
   const Instant now = clock_.now();
   TcpSocket::Setup setup{.header = header_for(in), .isn = in.ack - 1};
   if (terms.options.timestamps) setup.timestamp_offset = terms.clock - now.time_since_epoch() / 1ms;
-  const auto made = sockets_.emplace(in.inbound_flow(), Entry{TcpSocket(setup, in, now), terms.stamped}).first;
+  const auto made =
+      sockets_.emplace(in.inbound_flow(), Entry{TcpSocket(setup, in, now), terms.stamped, terms.counts_stalls}).first;
   accept(made->second, in);
   serve(made);
 }
@@ -159,12 +160,14 @@ void ServerKernel::tick() {
 SocketView ServerKernel::view_open(const Entry& entry) {
   SocketView view = entry.socket.view();
   view.stamped = entry.stamped;
+  view.counts_stalls = entry.counts_stalls;
   if (!entry.as_moved) return view;
   view.is_restored = true;
   view.bytes_received -= entry.as_moved->bytes_received;
   view.bytes_acked -= entry.as_moved->bytes_acked;
   view.segments_in -= entry.as_moved->segments_in;
   view.all_timeouts -= entry.as_moved->all_timeouts;
+  view.all_stalls -= entry.as_moved->all_stalls;
   return view;
 }
 

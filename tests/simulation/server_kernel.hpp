@@ -34,6 +34,7 @@ class ServerKernel {
   struct Entry {
     TcpSocket socket;
     bool stamped = false;
+    bool counts_stalls = false;
     bool whole = false;  // It was open before its latest step, so what that sent is an open socket's.
     Tag tag = 0;
     Instant back_at;                     // While it is being moved.

@@ -31,7 +31,7 @@ Judgement Splices::judge(const SocketView& socket, const Splice* splice, Inbound
 
 void Splices::begin(const Inbound& in, Judgement& judgement) {
   Splice splice{};
-  splice.begin(judgement, in.packet, Stamp{gate_.tables->id, 0}.write(in.hash));
+  splice.begin(judgement, in.packet, first_stamp(*gate_.tables, in.hash, judgement.terms.counts_stalls));
   if (const Splice* earlier = find(in.hash)) splice.follow(*earlier);
   splices_[in.hash.bits] = splice;
   start_splicing(splice, judgement);

@@ -1,5 +1,7 @@
 #include "simulation/tcp_socket.hpp"
 
+#include "lab/traffic/pf.hpp"
+
 #include "packet/checksum.hpp"
 #include "simulation/plan.hpp"
 #include "simulation/verdict.hpp"
@@ -65,8 +67,11 @@ void TcpSocket::receive(const Incoming& in, Instant now) {
   ++segments_in_;
   if (state_ == State::syn_sent) return receive_in_syn_sent(in, now);
   if (state_ == State::syn_received && !receive_in_syn_received(in, now)) return;
+  if (setup_.is_behind_pf && in.peer_clock &&
+      lab::is_too_far_for_pf(recent_timestamp_, *in.peer_clock, now - recent_at_))
+    return;
   if (!validate(in, now)) return;
-  if (in.peer_clock && !after(in.seq, receive_next_)) recent_timestamp_ = *in.peer_clock;
+  if (in.peer_clock && !after(in.seq, receive_next_)) recent_timestamp_ = *in.peer_clock, recent_at_ = now;
   take_ack(in.ack, now);
   if (in.end_seq() != in.seq) take_data(in, now);
 
@@ -83,6 +88,7 @@ void TcpSocket::receive_in_syn_sent(const Incoming& in, Instant now) {
     end(Ending::reset);
   } else if (in.has(tcp::syn)) {
     meet(in, in.seq);
+    recent_at_ = now;
     if (!in.peer_clock) setup_.timestamp_offset.reset();
     state_ = State::established;
     take_ack(in.ack, now);
@@ -158,7 +164,7 @@ bool TcpSocket::tick(Instant now) {
     end(ending_);
     return false;
   }
-  if (retries_++ == 0) first_timeout_at_ = now;
+  if (retries_++ == 0) first_timeout_at_ = now, ++stalls_;
   ++timeouts_;
   recover_ = send_next_;
   emit_from(acked_, now);
@@ -206,6 +212,7 @@ SocketView TcpSocket::view() const {
           .recovery = {.timeouts = static_cast<uint32_t>(retries_),
                        .first_copy_at = retries_ != 0 ? first_timeout : 0,
                        .first_timeout_at = first_timeout},
+          .all_stalls = stalls_,
           .finished = closing_ && !peer_closed_ && acked_ != written_ + 1};
 }
 

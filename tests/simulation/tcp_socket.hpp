@@ -44,6 +44,7 @@ class TcpSocket {
     Segment header;  // The addresses, ports and window of all that it sends.
     uint32_t isn = 0;
     std::optional<uint32_t> timestamp_offset;  // Without one, it does not use timestamps.
+    bool is_behind_pf = false;
   };
 
   // Sends a SYN.
@@ -115,6 +116,8 @@ class TcpSocket {
   uint32_t unread_ = 0;
   int retries_ = 0;
   uint32_t timeouts_ = 0;  // In all.
+  uint16_t stalls_ = 0;
+  Instant recent_at_;  // When `recent_timestamp_` came.
   uint32_t segments_in_ = 0;
   Instant first_timeout_at_;
   bool closing_ = false;

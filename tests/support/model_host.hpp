@@ -169,7 +169,8 @@ class ModelHost final : public PromptHost {
                                        .window = first_window,
                                        .buffer = 131'072,
                                        .send_unacked = packet.ack,
-                                       .send_next = packet.ack},
+                                       .send_next = packet.ack,
+                                       .counts_stalls = terms.counts_stalls},
                                       terms};
   }
 

@@ -57,7 +57,7 @@ class Bench {
     fresh.service = test_service;
     fresh.self = self;
     fresh.mtu = 1500 - tunnel_overhead;
-    fresh.stamps = fresh.has_id = true;
+    fresh.stamps = fresh.has_id = fresh.counts_stalls = true;
     fresh.id = id;
     fresh.answers_until_ms.set(UINT64_MAX);
     fresh.syn_notices.set(100);

@@ -229,7 +229,7 @@ const std::vector<Case> cases = {
 }},
 {"AnEchoFromBeyondTheHandshakeOpensNothing", [](Client& client, Bench& bench) {
   client.dial();
-  client.echo = Stamp{Bench::id, 0}.write(client.hash());
+  client.echo = Stamp{Bench::id, 1}.write(client.hash());
   if (client.timestamps) {
     EXPECT_EQ(client.say(""), bounced);
   }

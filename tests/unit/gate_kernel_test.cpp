@@ -33,13 +33,15 @@ struct GateKernel : ::testing::Test {
   }
 
   // The copies of what the server last wrote, until one has waited out `timeouts`.
-  static std::vector<Packet> hear_copies(Client& client, uint32_t timeouts) {
+  std::vector<Packet> hear_copies(Client& client, uint32_t timeouts) {
     std::vector<Packet> copies;
-    const auto count = [&] { return Stamp::read(copies.back().timestamp, client.hash()).count; };
-    for (int wait = 0; wait < 3000 && (copies.empty() || count() < timeouts); ++wait) {
+    for (int wait = 0; wait < 3000 && (copies.size() <= timeouts || bench.socket(client.flow).all_timeouts < timeouts);
+         ++wait) {
       std::this_thread::sleep_for(10ms);
       std::ranges::copy(client.hear(), std::back_inserter(copies));
     }
+    std::this_thread::sleep_for(10ms);  // A timeout is counted just before its copy leaves.
+    std::ranges::copy(client.hear(), std::back_inserter(copies));
     return copies;
   }
 
@@ -67,7 +69,7 @@ TEST_F(GateKernel, APatientServersSocketOutlivesItsTimeouts) {
     set_option(bench.server_fd(client.flow), IPPROTO_TCP, TCP_USER_TIMEOUT, 3'600'000);
     bench.write(client.flow, "unheard");
     const std::vector<Packet> copies = hear_copies(client, 2);
-    EXPECT_EQ(Stamp::read(copies.back().timestamp, client.hash()).count, 2);
+    EXPECT_EQ(Stamp::read(copies.back().timestamp, client.hash()).count, 2) << "two timeouts, in one stall";
     EXPECT_EQ(bench.socket(client.flow).state, SocketState::open);
   });
 }
@@ -80,7 +82,7 @@ TEST_F(GateKernel, AClientThatWasSentTheSocketsClockIsSentLaterStamps) {
     ASSERT_TRUE(after(leaked, hear_copies(client, 1).back().timestamp));
     client.echo = leaked;
     EXPECT_EQ(client.say(""), delivered);
-    const Packet copy = hear_copies(client, 64).back();
+    const Packet copy = hear_copies(client, 2).back();
     EXPECT_TRUE(Stamp::is_one(copy.timestamp, client.hash()) && after(copy.timestamp, leaked));
   });
 }

@@ -9,7 +9,7 @@ using ::testing::IsEmpty;
 // clang-format off
 const std::vector<Case> cases = {
 {"AStrangersPacketBouncesUnchangedAndOnlyOnce", [](Client& client, Bench& /*bench*/) {
-  client.echo = Stamp{Bench::id, 0}.write(client.hash());
+  client.echo = Stamp{Bench::id, 1}.write(client.hash());
   for (const uint8_t flags : std::array<uint8_t, 4>{tcp::ack, tcp::rst, tcp::fin | tcp::ack, tcp::syn | tcp::ack}) {
     const Bytes packet = build_segment(client.next("who?", flags));
     EXPECT_EQ(client.send(packet, {Bench::id, Leg::to_gate, Evidence::stamp, 0, 9}), bounced);

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
+#include "lab/traffic/pf.hpp"
 #include "packet/gate/handshake/handshake.hpp"
 #include "packet/gate/tcp/echo.hpp"
 #include "unit/known_issue.hpp"
@@ -51,13 +52,16 @@ RC_GTEST_PROP(Stamp, AnyAdvanceOfUnder128MovesItForward, ()) {
   RC_ASSERT(backward == 0U);
 }
 
-RC_GTEST_PROP(Stamp, ASynAcksComesBeforeEverySocketsFirstAndProvesNoConnection, (uint64_t life)) {
+RC_GTEST_PROP(Stamp, ASynAcksComesBeforeEverySocketsFirstAndProvesNoConnection, (uint64_t life, bool counts_stalls)) {
   const FlowHash hash = any_hash();
   const auto tables = std::make_unique<GateTables>();
   tables->life = life;
   tables->has_id = true;
   tables->id = backend_id(below(max_backends));
-  const uint32_t first = Stamp{tables->id, 0}.write(hash);
+  const uint32_t before_finish = handshake_stamp(*tables, hash);
+  tables->counts_stalls = counts_stalls;
+  const uint32_t first = first_stamp(*tables, hash, counts_stalls);
+  RC_ASSERT(after(first, before_finish) && !is_past_handshake(*tables, hash, before_finish));
   RC_PRE(first != 0U);
   RC_ASSERT(after(first, handshake_stamp(*tables, hash)));
   RC_ASSERT(!is_past_handshake(*tables, hash, handshake_stamp(*tables, hash)));
@@ -103,13 +107,50 @@ TEST(Stamp, TheCountStepsForEachTimeoutAndEachGibibyteAndWraps) {
   EXPECT_EQ(stamp_count({.all_timeouts = 65'536 + 256}), 0);
 }
 
-RC_GTEST_PROP(StampMark, IsOnASocketThatOpensPromptlyAndItsClockIsAheadOfItsStamps, (uint64_t life)) {
+RC_GTEST_PROP(Stamp, NoStepIsTooFarForPfInAnyNumberOfStallsAnd32Gibibytes, ()) {
+  const FlowHash hash = any_hash();
+  const auto tables = std::make_unique<GateTables>();
+  tables->id = backend_id(below(max_backends));
+  tables->counts_stalls = true;
+  uint32_t last = handshake_stamp(*tables, hash);
+  uint32_t faults = 0;
+  for (SocketView socket{.counts_stalls = true}; socket.all_stalls < 1'000; ++socket.all_stalls) {
+    const uint32_t next = Stamp{tables->id, stamp_count(socket)}.write(hash);
+    faults += after(last, next) || lab::is_too_far_for_pf(last, next, {}) ? 1 : 0;
+    last = next;
+    socket.all_timeouts += 1 + below(15);
+    socket.bytes_acked = std::min<uint64_t>(socket.bytes_acked + below(1U << 28), 32ULL << 30);
+  }
+  RC_ASSERT(faults == 0U);
+}
+
+TEST(Echo, TellsACopyFromTheOriginalOnASocketThatCountsStalls) {
+  const FlowHash hash{remix(1)};
+  const auto is_original = [&](uint16_t stalls, uint32_t timeouts, uint32_t steps_ago, uint64_t now_ms) {
+    const SocketView socket{.recovery = {timeouts, 300, 300, 10, 100, 95}, .all_stalls = stalls, .counts_stalls = true};
+    const uint32_t stamp = Stamp{backend_id(9), stamp_count(socket) - steps_ago}.write(hash);
+    const uint32_t echo = echo_for_kernel(socket, {.ack = 1, .timestamp_echo = stamp}, hash, now_ms * 1000);
+    EXPECT_NE(echo, 0);
+    return after(300, echo);
+  };
+  EXPECT_TRUE(is_original(1, 1, 1, 450));
+  EXPECT_TRUE(is_original(1, 3, 1, 2'500));
+  EXPECT_FALSE(is_original(1, 1, 0, 400));
+  EXPECT_FALSE(is_original(1, 3, 0, 2'500));
+  EXPECT_TRUE(is_original(most_counted_stalls + 1, 1, 0, 320));
+  EXPECT_FALSE(is_original(most_counted_stalls + 1, 1, 0, 400));
+}
+
+RC_GTEST_PROP(StampMark, IsOnASocketThatOpensPromptlyAndItsClockIsAheadOfItsStamps,
+              (uint64_t life, bool counts_stalls)) {
   const FlowHash hash = any_hash();
   const auto tables = std::make_unique<GateTables>();
   tables->life = life;
   tables->id = backend_id(below(max_backends));
   const auto now_ms = static_cast<uint32_t>(any_hash().bits);
-  const uint32_t clock = StampMark::clock_for(tables->id, hash, now_ms);
+  const uint32_t clock = StampMark::clock_for(tables->id, hash, now_ms, tables->counts_stalls = counts_stalls);
+  RC_ASSERT(StampMark::counts_stalls({.offset = clock - now_ms - below(StampMark::longest_opening_ms + 1)}) ==
+            counts_stalls);
   RC_ASSERT(StampMark::is_on({.offset = clock - (now_ms + below(StampMark::longest_opening_ms + 1))}));
   RC_ASSERT(!StampMark::is_on({.offset = clock - (now_ms + StampMark::longest_opening_ms + 1)}));
   RC_ASSERT(after(clock, handshake_stamp(*tables, hash)));
@@ -136,7 +177,9 @@ RC_GTEST_PROP(Echo, MovesTheCountPastWhateverAStuckClientHolds, (bool leaked, bo
                     .all_timeouts = below(1000),
                     .recovery = {.timeouts = repeats ? 0U : 1U},
                     .clock = {.offset = static_cast<uint32_t>(any_hash().bits)},
-                    .count_shift = 64 * below(4)};
+                    .count_shift = static_cast<uint16_t>(below(Stamp::counts)),
+                    .all_stalls = static_cast<uint16_t>(below(100)),
+                    .counts_stalls = below(2) == 0};
   const uint32_t held = leaked ? socket.clock.offset - below(1U << 26) : Stamp{backend, below(256)}.write(hash);
   RC_PRE(held != 0U);
   const auto stamp = [&] { return Stamp{backend, stamp_count(socket)}.write(hash); };

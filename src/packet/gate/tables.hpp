@@ -94,6 +94,7 @@ struct alignas(64) GateTables {
   HostOptions host;
   bool stamps;  // Whether sockets that open now get them.
   bool has_id;
+  bool counts_stalls;  // Whether sockets that open now do. A gate of 0.6.1 would not know them. See stamp_count().
   BackendId id;
   Shared<uint64_t> answers_until_ms;  // The process renews this while the backend is active.
   uint64_t drain;  // The latest that the process knew of, and when it began. Only the process uses these two.

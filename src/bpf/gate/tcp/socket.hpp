@@ -65,7 +65,7 @@ struct tcp_sock {
   uint32_t rcv_nxt, rcv_wup, rcv_wnd, snd_una, write_seq, tsoffset, srtt_us, retrans_stamp, rto_stamp, segs_in,
       lsndtime, copied_seq;
   uint64_t bytes_received, bytes_acked, first_tx_mstamp;
-  uint16_t total_rto;
+  uint16_t total_rto, total_rto_recoveries;
   bool is_mptcp;
   uint8_t tcp_usec_ts : 1, repair : 1;
 };
@@ -179,6 +179,7 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   view.state = SocketState::open;
   view.clock = detail::read_clock(tcp);
   view.stamped = StampMark::is_on(view.clock);
+  view.counts_stalls = StampMark::counts_stalls(view.clock);
   if (const auto* shift = call<uint32_t*>(BPF_FUNC_sk_storage_get, &hover_shifts_1, socket, 0ULL, 0ULL))
     view.count_shift = *shift;
   view.receive_next = HOVER_FIELD(tcp->rcv_nxt);
@@ -192,6 +193,7 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   view.segments_in = HOVER_FIELD(tcp->segs_in);
   view.is_restored = detail::is_restored(reinterpret_cast<const sock*>(tcp));
   view.all_timeouts = HOVER_FIELD(tcp->total_rto);
+  view.all_stalls = HOVER_FIELD(tcp->total_rto_recoveries);
   asm volatile("" ::: "memory");  // In this order, a timeout on another core can only make an original pass for a copy.
   detail::read_recovery(tcp, view.recovery);
   view.may_time_out = detail::may_time_out(tcp, view.recovery.timeouts);

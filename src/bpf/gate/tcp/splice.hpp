@@ -206,7 +206,7 @@ HOVER_INLINE void choose_opening(__sk_buff* buffer, const GateTables& tables, Wo
     return forget_splice(work.in.hash);
   }
   Splice splice{};
-  splice.begin(work.judgement, work.in.packet, Stamp{tables.id, 0}.write(work.in.hash));
+  splice.begin(work.judgement, work.in.packet, first_stamp(tables, work.in.hash, work.judgement.terms.counts_stalls));
   if (const Splice* earlier = recent_splice(work.in.hash)) splice.follow(*earlier);
   if (call<long>(BPF_FUNC_map_update_elem, &hover_ends_1, &work.in.hash.bits, &splice, uint64_t{BPF_ANY}) != 0) {
     work.judgement.again = Step::none;

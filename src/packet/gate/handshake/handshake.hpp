@@ -36,9 +36,17 @@ HOVER_INLINE uint32_t seal_for(const GateTables& tables, FlowHash hash, uint32_t
   return sealing_at(tables, time_ms).seal(tables.key, hash, client_isn, offer);
 }
 
-// A SYN-ACK's stamp. It comes before every socket's first, and most boots give the flow another.
-HOVER_INLINE uint32_t handshake_stamp(const GateTables& tables, FlowHash hash) {
+// The stamp of a SYN-ACK until the upgrade is finished. It is a quarter of the clock before every socket's first.
+HOVER_INLINE uint32_t far_handshake_stamp(const GateTables& tables, FlowHash hash) {
   return Stamp{tables.id, Stamp::counts - 1 - static_cast<uint32_t>(remix(tables.life ^ hash.bits) % 64)}.write(hash);
+}
+
+// A SYN-ACK's stamp, and the one that a socket then begins with.
+HOVER_INLINE uint32_t handshake_stamp(const GateTables& tables, FlowHash hash) {
+  return tables.counts_stalls ? Stamp{tables.id, 0}.write(hash) : far_handshake_stamp(tables, hash);
+}
+HOVER_INLINE uint32_t first_stamp(const GateTables& tables, FlowHash hash, bool counts_stalls) {
+  return Stamp{tables.id, counts_stalls ? 1U : 0U}.write(hash);
 }
 
 HOVER_INLINE bool is_own_stamp(const GateTables& tables, FlowHash hash, uint32_t echo) {
@@ -46,7 +54,7 @@ HOVER_INLINE bool is_own_stamp(const GateTables& tables, FlowHash hash, uint32_t
 }
 
 HOVER_INLINE bool is_handshake_stamp(const GateTables& tables, FlowHash hash, uint32_t echo) {
-  return echo == handshake_stamp(tables, hash);
+  return echo == handshake_stamp(tables, hash) || echo == far_handshake_stamp(tables, hash);
 }
 
 HOVER_INLINE uint32_t syn_ack_timestamp(const GateTables& tables, FlowHash hash) {
@@ -58,7 +66,7 @@ HOVER_INLINE bool echoes_syn_ack(const GateTables& tables, FlowHash hash, const 
   return packet.timestamp_at != 0 && packet.timestamp_echo == syn_ack_timestamp(tables, hash);
 }
 
-// Whether the echo shows that its connection got further than a handshake with this boot, or began with another.
+// Whether the echo shows that its connection got further than a handshake.
 HOVER_INLINE bool is_past_handshake(const GateTables& tables, FlowHash hash, uint32_t echo) {
   return is_own_stamp(tables, hash, echo) && !is_handshake_stamp(tables, hash, echo);
 }

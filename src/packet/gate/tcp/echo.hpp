@@ -8,7 +8,8 @@
 namespace hover {
 
 // The mark of a stamped socket, which it carries for life, is in the low bits of its clock's offset. The offset that
-// the kernel stores is short by the time that opening takes. One of Linux's own random offsets in 2^22 passes for it.
+// the kernel stores is short by the time that opening takes. One of Linux's own random offsets in 2^21 passes for it.
+// One that counts stalls is half a span further on.
 struct StampMark {
   static constexpr uint32_t span = 1U << 29;
   static constexpr uint32_t offset = 0x1768'0600;
@@ -16,19 +17,32 @@ struct StampMark {
 
   // The clock for a socket that opens now. It is ahead of the flow's first stamps, so the client would take it from a
   // socket that has missed the mark, or from a gate that does not know the mark.
-  HOVER_INLINE static uint32_t clock_for(BackendId backend, FlowHash hash, uint32_t now_ms) {
+  HOVER_INLINE static uint32_t clock_for(BackendId backend, FlowHash hash, uint32_t now_ms, bool counts_stalls) {
     const uint32_t least = Stamp{backend, 63}.write(hash) + 1;
-    return least + (now_ms + offset - least) % span;
+    return least + (now_ms + offset + (counts_stalls ? span / 2 : 0) - least) % span;
   }
 
   HOVER_INLINE static bool is_on(const SocketClock& clock) {
-    return !clock.in_microseconds && (offset + 1 - clock.offset) % span <= longest_opening_ms + 1;
+    return !clock.in_microseconds && (offset + 1 - clock.offset) % (span / 2) <= longest_opening_ms + 1;
+  }
+  HOVER_INLINE static bool counts_stalls(const SocketClock& clock) {
+    return (offset + 1 - clock.offset) % span >= span / 2;
   }
 };
 
-// It steps at each timeout, so that an echo says which copy arrived, and for each GiB, so that PAWS still works.
+// What is left of a stamp's first 64 counts is for 32 GiB.
+inline constexpr uint32_t most_counted_stalls = 46;
+
+// It steps at each stall, so that an echo says whether a copy arrived, and for each 2 GiB, so that PAWS still works.
+//
+// BSD's pf drops a timestamp that is over 33,000 past the last that it saw, which is two steps. So a stall takes one
+// however many copies are lost, and stalls never take the count to its carry (journal/handshake/small-steps.md).
+// A socket from before the upgrade's finish counts every timeout instead.
 HOVER_INLINE uint32_t stamp_count(const SocketView& socket) {
-  return (socket.all_timeouts + (socket.bytes_acked >> 30) + socket.count_shift) % Stamp::counts;
+  const uint32_t stalls = socket.all_stalls < most_counted_stalls ? socket.all_stalls : most_counted_stalls;
+  const uint32_t steps =
+      socket.counts_stalls ? 1 + stalls + (socket.bytes_acked >> 31) : socket.all_timeouts + (socket.bytes_acked >> 30);
+  return (steps + socket.count_shift) % Stamp::counts;
 }
 
 // A stamp stands still, so a client that holds a later timestamp would refuse every segment for good (PAWS). It may
@@ -50,7 +64,10 @@ HOVER_INLINE uint32_t shift_past_echo(const SocketView& socket, const Packet& pa
   const uint32_t clock = now_us / 1000 + socket.clock.offset;
   if (!is_stamp && clock - echo >= recent_ticks) return socket.count_shift;
   const uint32_t quarters_ahead = (echo - Stamp{backend, stamp_count(socket)}.write(hash) - 1) >> 30;
-  return (socket.count_shift + (quarters_ahead < 2 ? (quarters_ahead + 1) * quarter : 0)) % Stamp::counts;
+  if (quarters_ahead >= 2) return socket.count_shift;
+  const uint32_t steps =
+      is_stamp ? Stamp::read(echo, hash).count - stamp_count(socket) : (quarters_ahead + 1) * quarter;
+  return (socket.count_shift + steps) % Stamp::counts;
 }
 
 // The echo that the kernel is shown in place of a stamp, or 0 for none.
@@ -65,16 +82,15 @@ HOVER_INLINE uint32_t echo_for_kernel(const SocketView& socket, const Packet& pa
   const uint32_t now = now_us / 1000;
   const uint32_t round_trip_ago = now - recovery.round_trip - 1;
 
-  if (recovery.timeouts == 0) {
-    // The count misses fast retransmissions, but no copy is answered in three quarters of the least round trip.
-    const bool original =
-        recovery.least_round_trip <= recovery.round_trip && now - first_copy < recovery.least_round_trip / 4 * 3;
-    return original ? round_trip_ago + socket.clock.offset : 0;
-  }
+  // The count misses fast retransmissions, but no copy is answered in three quarters of the least round trip.
+  const bool is_early =
+      recovery.least_round_trip <= recovery.round_trip && now - first_copy < recovery.least_round_trip / 4 * 3;
+  if (recovery.timeouts == 0) return is_early ? round_trip_ago + socket.clock.offset : 0;
 
   const uint32_t timeouts_since =
       (stamp_count(socket) - Stamp::read(packet.timestamp_echo, hash).count) % Stamp::counts;
-  if (timeouts_since < recovery.timeouts) {
+  const bool is_uncounted = socket.all_stalls > most_counted_stalls;
+  if (socket.counts_stalls ? timeouts_since == 0 && !(is_uncounted && is_early) : timeouts_since < recovery.timeouts) {
     const uint32_t sent = timeouts_since + 1 == recovery.timeouts ? recovery.first_timeout_at : round_trip_ago;
     return (after(first_copy, sent) ? first_copy : sent) + socket.clock.offset;
   }

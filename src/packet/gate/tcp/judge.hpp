@@ -42,7 +42,8 @@ struct Inbound {
 struct Terms {
   Offer options;
   bool stamped = false;  // Its clock then has the StampMark.
-  uint32_t clock = 0;    // Its timestamp now.
+  bool counts_stalls = false;
+  uint32_t clock = 0;  // Its timestamp now.
 };
 
 struct Judgement {
@@ -297,7 +298,9 @@ HOVER_INLINE void open_socket(const GateView& gate, const SocketView& socket, co
   Terms& terms = judgement.terms;
   terms.options = agreed_options(tables, finish.offer, packet.source.is_ipv4());
   terms.stamped = tables.stamps && terms.options.timestamps;
-  terms.clock = terms.stamped ? StampMark::clock_for(tables.id, in.hash, now_ms) : handshake_stamp(tables, in.hash) + 2;
+  terms.counts_stalls = tables.counts_stalls;
+  terms.clock = terms.stamped ? StampMark::clock_for(tables.id, in.hash, now_ms, terms.counts_stalls)
+                              : handshake_stamp(tables, in.hash) + 2;
   const uint32_t took_ms = finish.cached.age_ms(now_ms) + 1;
   if (finish.cached.state() == Handshake::State::answered && took_ms < longest_round_trip_ms) {
     judgement.echo = terms.clock - took_ms;

@@ -80,12 +80,14 @@ struct SocketView {
   uint64_t bytes_acked = 0;
   Recovery recovery;
   SocketClock clock;
-  uint32_t count_shift = 0;   // See shift_past_echo().
+  uint16_t count_shift = 0;   // See shift_past_echo().
+  uint16_t all_stalls = 0;    // A stall is a run of timeouts with no progress.
   bool finished = false;      // Its server has no more to send, and the client has yet to acknowledge that.
   bool is_held = false;       // Its server has not closed it, and at least one of the two ends may still send.
   bool may_time_out = false;  // Its client has stopped answering, so it may go with no further packet.
-  // These two share a byte, since the view must fit a BPF program's stack.
-  bool is_away : 1 = false;      // There is none, and the last gave no sign of ending. See bpf/gate/tcp/living.hpp.
+  // These share a byte, since the view must fit a BPF program's stack.
+  bool counts_stalls : 1 = false;  // As `stamped`, for life. See stamp_count().
+  bool is_away : 1 = false;        // There is none, and the last gave no sign of ending. See bpf/gate/tcp/living.hpp.
   bool is_restored : 1 = false;  // It has taken over a moved socket's connection, and its byte counts began only then.
 
   [[nodiscard]] HOVER_INLINE uint32_t client_isn() const { return receive_next - bytes_received - 1; }

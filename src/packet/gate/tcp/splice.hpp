@@ -102,6 +102,7 @@ struct Splice {
     socket.send_unacked += cookie - socket_isn;
     socket.send_next += cookie - socket_isn;
     socket.stamped = stamped && socket.state == SocketState::open;
+    socket.counts_stalls = Stamp::read(clock, {}).count != 0;  // See first_stamp().
   }
 
   [[nodiscard]] HOVER_INLINE uint32_t seq_for_client(uint32_t seq) const { return seq + cookie - host_isn; }
