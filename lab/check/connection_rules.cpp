@@ -220,21 +220,29 @@ void judge_connects(const Run& run, Report& report) {
   const Spans excusing = first_moments_out(run.history);
   int64_t succeeded = 0;
   int64_t failed = 0;
+  int64_t prompt = 0;
+  int64_t late = 0;
   for (const JoinedConnection& connection : run.connections) {
     const Call& call = *connection.call;
+    const bool is_prompt = connection.connected() && call.connect_took < one_second;
+    const bool excused =
+        !is_prompt &&
+        (!run.evidence.losses.of(call.flow, call.at, std::min(call.ended_at(), call.at + client_patience)).empty() ||
+         std::ranges::any_of(connection.syns, [&](const Syn& syn) { return excusing.contains(syn.at); }));
+    if (!excused && call.at >= run.history.began) ++(is_prompt ? prompt : late);
     if (connection.connected() && call.connect_took <= client_patience) {
       ++succeeded;
       ++report.services.at(run.service_of(connection)).connected;
       continue;
     }
-    const bool excused =
-        !run.evidence.losses.of(call.flow, call.at, std::min(call.ended_at(), call.at + client_patience)).empty() ||
-        std::ranges::any_of(connection.syns, [&](const Syn& syn) { return excusing.contains(syn.at); });
     if (!excused) ++report.services.at(run.service_of(connection)).not_connected;
     if (!excused && ++failed <= max_examples) report.examples.push_back("did not connect: " + run.describe(connection));
   }
   report.calls = std::ssize(run.connections);
-  run.panel.add_up({&report.calls, &succeeded, &failed});
+  run.panel.add_up({&report.calls, &succeeded, &failed, &prompt, &late});
+  if (late > 0) report.first_try = static_cast<double>(prompt) / static_cast<double>(prompt + late);
+  if (const double least = run.scenario.traffic.least_first_try; report.first_try < least)
+    report.broken_promises.push_back(fmt::format("first_try is {}, below {}", report.first_try, least));
   add_up_by_service(run.panel, report, &ServiceReport::connected);
   add_up_by_service(run.panel, report, &ServiceReport::not_connected);
   if (failed > 0) report.connect_success = static_cast<double>(succeeded) / static_cast<double>(succeeded + failed);

@@ -42,6 +42,7 @@ json::object rows_of(const Report& report) {
       {"worst_propagation_ms", report.worst_propagation_ms},
       {"worst_share_error", report.worst_share_error},
       {"connect_success", report.connect_success},
+      {"first_try", report.first_try},
       {"moved", report.moved},
       {"moved_without_lookup", report.moved_without_lookup},
       {"false_withdrawals", report.false_withdrawals},

@@ -58,6 +58,7 @@ struct Report {
   double worst_propagation_ms = 0;
   double worst_share_error = 0;
   double connect_success = 1;
+  double first_try = 1;
   int64_t moved = 0;
   int64_t moved_without_lookup = 0;
   int64_t false_withdrawals = 0;

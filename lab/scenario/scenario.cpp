@@ -80,9 +80,10 @@ FleetPlan read_fleet(const TomlValue& value, double scale) {
 }
 
 TrafficPlan read_traffic(const TomlValue& value, double scale) {
-  const TomlTable table = value.table({"connections", "packets_per_s", "zipf", "mean_lifetime_s", "payload_bytes",
-                                       "ipv6_share", "no_timestamps_share", "bare_keepalive_share", "idle_share",
-                                       "vanish_share", "loss", "rtt_ms", "patience_s", "light_share"});
+  const TomlTable table =
+      value.table({"connections", "packets_per_s", "zipf", "mean_lifetime_s", "payload_bytes", "ipv6_share",
+                   "no_timestamps_share", "bare_keepalive_share", "idle_share", "vanish_share", "loss", "rtt_ms",
+                   "patience_s", "light_share", "least_first_try"});
   const auto up_to = [&](std::string_view key, double most) {
     const auto amount = table.find(key);
     return amount ? amount->number(0, most) : 0;
@@ -99,6 +100,7 @@ TrafficPlan read_traffic(const TomlValue& value, double scale) {
   traffic.vanish_share = up_to("vanish_share", 1);
   traffic.light_share = std::min(up_to("light_share", 1), most_light_share);
   traffic.loss = up_to("loss", 1);
+  if (const auto least = table.find("least_first_try")) traffic.least_first_try = least->number(0, 1);
   if (const auto patience = table.find("patience_s")) traffic.patience_s = patience->number(1, max_seconds);
   if (const auto bytes = table.find("payload_bytes")) {
     traffic.payload_bytes =

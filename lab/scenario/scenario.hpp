@@ -128,6 +128,7 @@ struct TrafficPlan {
   double loss = 0;
   std::optional<double> patience_s;
   Between<double> rtt_ms;
+  double least_first_try = 0;
 
   // Waking a process costs as much as a packet does. So under a heavy load, routers, clients and servers let work
   // gather for this long, which is small beside the round trip.

@@ -597,6 +597,16 @@ TEST_F(Checker, AFailedConnectIsExcusedOnlyByLossOrABackendsFirstTwoSecondsOut) 
   expect_failure("connect_success");
 }
 
+TEST_F(Checker, AConnectThatTakesASecondFailsOnlyAScenarioThatAsksForFirstTries) {
+  land(1, {100});
+  call(20, 40, 0);
+  calls.back().connect_took = one_second;
+  EXPECT_NEAR(report().first_try, 0.99, 0.001);
+  EXPECT_TRUE(report().broken_promises.empty());
+  scenario.traffic.least_first_try = 0.999;
+  expect_failure("first_try");
+}
+
 TEST_F(Checker, LoadThatWasNotReachedIsExitTwoUnlessAPromiseBroke) {
   scenario.traffic = {.connections = 2, .packets_per_s = 10};
   scenario.events = {{.action = Action::flood, .for_s = 1, .flows = 100},
