@@ -16,12 +16,15 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [ranking-evidence](ranking-evidence.md) | A grave or an old entry never beats a live socket |
 | [loose-entries](loose-entries.md) | A silent gate's entry is followed only once the others deny the packet; the odds of a stray |
 | [syn-copies](syn-copies.md) | A slot's former gate keeps two backends from answering one SYN |
+| [placement/offers-in-xdp](placement/offers-in-xdp.md) | A storm's moved SYNs need no thread and no budget, and a table never shrinks |
+| [handshake/shared-cookie](handshake/shared-cookie.md) | Why gates do not all give a SYN the same cookie |
 | [placing-trials](placing-trials.md) | What dropping, waiting and asking would cost, for the bugs of placing that are left |
 | [unconfirmed-boots](unconfirmed-boots.md) | What a backend gets that boots while no quorum is in reach |
 | [no-evidence](no-evidence.md) | Telling new phones from an ACK flood |
 | [lookup-speed](lookup-speed.md) | Lookups use every thread |
 | [stamps-against-lookups](stamps-against-lookups.md) | Stamps are on by default |
 | [stamp-layout](stamp-layout.md) | A stamp counts timeouts, and carries a check |
+| [handshake/small-steps](handshake/small-steps.md) | A stamp counts stalls, so that BSD's firewall lets it through |
 | [stamps-that-heal](stamps-that-heal.md) | A stamp catches up with a phone that is ahead of it |
 | [id-reuse](id-reuse.md) | Which id a new backend gets |
 | [balancing-by-load](balancing-by-load.md) | Signed weights and bounds at the gates keep a deploy level |
@@ -71,6 +74,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [gate-outlives-its-host](gate-outlives-its-host.md) | An error is never a fact, and stops no lookup |
 | [two-phones](two-phones.md) | When two phones have a cookie for one 5-tuple, ask |
 | [spent-cookies](spent-cookies.md) | A cookie opens one connection, in one boot |
+| [handshake/new-tables](handshake/new-tables.md) | For 70 minutes, a gate takes only the cookies that it remembers |
 | [overflow](overflow.md) | A gate remembers the handshakes that a flood pushes out of its cache |
 | [who-is-asked-again](who-is-asked-again.md) | Repeats of a SYN-ACK outlive the process, and go first to SYNs unlike the flood's |
 | [reverse-path](reverse-path.md) | A decoy route lets a firewall's reverse-path check pass |

@@ -13,6 +13,18 @@ const Record* last_of(std::span<const Record> records, Wanted wanted) {
   return found == records.rend() ? nullptr : &*found;
 }
 
+// A RST whose number is far from the SYN's was for the 5-tuple's last connection. One past it answers a handshake.
+std::string describe_handshake(const JoinedConnection& connection, const Reset& reset, const Run& run) {
+  if (connection.syns.empty()) return "";
+  const Call& call = *connection.call;
+  std::string text = fmt::format(", {} past its SYN", static_cast<int32_t>(reset.seq - connection.syns.front().seq));
+  for (const Syn& syn : connection.syns)
+    text += fmt::format("; a SYN by {} at {}", ipv4_text(syn.balancer), run.when(syn.at));
+  for (const SynAck& answer : run.evidence.syn_acks.of(call.flow, call.at, call.ended_at()))
+    text += fmt::format("; an answer from {} at {}", ipv4_text(answer.backend), run.when(answer.at));
+  return text;
+}
+
 // The reason for a RST from the connection's own backend.
 ResetCause ask_server(const JoinedConnection& connection, const Run& run) {
   const Call& call = *connection.call;
@@ -28,8 +40,8 @@ ResetCause ask_server(const JoinedConnection& connection, const Run& run) {
 
   const auto resets = run.evidence.resets.of(call.flow, call.at - client_patience, last->at);
   if (const auto* own = last_of(resets, [](const Reset& reset) { return reset.backend == 0; })) {
-    return {"phone_reset_server", fmt::format("its server lost it at {}, after a RST from the phone's address at {}",
-                                              when, run.when(own->at))};
+    return {"phone_reset_server", fmt::format("its server lost it at {}, after a RST from the phone's address at {}{}",
+                                              when, run.when(own->at), describe_handshake(connection, *own, run))};
   }
   return {"aborted_on_server", "its server lost it at " + when};
 }

@@ -1,0 +1,40 @@
+# A gate with new tables takes only the cookies that it remembers
+
+## The problem
+
+After a flood of millions, a gate takes a cookie by its seal alone. If the seals of an earlier boot are unknown, one old cookie in 512 passes, and a first message that the last boot read is read again.
+The manual gave one way to this. Reading the code gave five, since [the earlier fix](../overflow.md#the-rule) made a gate wary only until something vouched for its seals:
+
+| What vouched | Why it could be wrong |
+| --- | --- |
+| A controller with no record of the backend | It had lost its own disk |
+| The first poller with a record | The record could be of a boot before the last |
+| The gate's file | An old disk, which passes *all* old cookies after one reboot in 250 |
+| The same file, a boot later | It held a guess, and did not say so |
+| The same file, after the tables were lost within one boot | The spent cookies had gone too. This needed no flood, and every cookie passed |
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+| --- | --- |
+| Be wary again whenever a poller disagrees | Still wrong if every node has forgotten |
+| Exempt an id that has never been used | The set forgets removals, and a recovery can give an id twice |
+| Take the period from the fleet's clock | Seals also turn with the load, and a boot must not wait for a controller |
+| After lost tables, refuse only the flows in the file of connections | That file is 0.1 s behind, and drops connections that closed cleanly |
+| **Be wary for the first 70 minutes of any tables** | It rests on nobody's word, and deletes two cases |
+
+Lost tables now also move the seals on, as a reboot does, so a late copy of a SYN gets another cookie.
+Pollers still tell a gate its former seals, since those prove that an orphan was this backend's.
+
+## What it costs
+
+- In those 70 minutes a client is reset if its last ACK is lost, and it stays unheard while over 2 million SYNs reach that one gate.
+- A client that is in mid-handshake when a gate's programs are removed is reset. It used to be accepted.
+
+Two unit tests had pinned those two behaviours, and were changed to the new ones. A reset is known to the client, and a second read is known to nobody.
+
+## What is left
+
+A late copy of the SYN itself can draw the old cookie again from a gate that has guessed its seals, once in 1,024. The network must deliver that copy after a reboot, and the client must still be repeating its first message.
