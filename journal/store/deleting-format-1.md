@@ -46,3 +46,14 @@ The price is that such a store's requests beat even a later backup's, if its dis
 - Our first golden state folders held the wrong store. We killed etcd just after the transaction, which was then only in its log, and the reader rightly ignores a write that does not follow the chain.
 - We first set the level where the first settings are seeded. A fleet whose `fleet.toml` has no service is never seeded, and would have stayed at 0.6.1's level. It is set at the founding.
 - **Open:** controllers that are founded again with `--bootstrap` while no balancer can be heard take the fleet for a new one. If it was in the middle of an upgrade, that finishes the upgrade.
+
+## A second reading of the tests
+
+A model that wrote none of these changes read them. The ported tests are as strict, and several are stricter, but for four things.
+
+- `restart_on` runs for 3 s before it returns. So the tests that wrote at once after a restart on old or empty disks, such as `StoreThatWentBackIsRepairedFromTheFleetBeforeAnyWrite`, no longer race that write with the repair.
+- Only a backup of a later format is now shown to be refused. No test shows that a controller refuses such a store and leaves it unchanged.
+- The large database's log was compared whole, and now only by its first 41 operations.
+- 10,000 random requests were compared with format 1's answers. That twin has gone, and nothing replaces it.
+
+The deleted tests of the set's exchange have twins in `fleet_copy_exchange_test.cpp`. The lab's pooled rules for shares, paced drains and reconnects judge as they did.
