@@ -22,19 +22,25 @@ LagDevice::LagDevice() : tun_(NetNamespace::current().make_tun(device_name)) {
   NetNamespace::current().ip(fmt::format(
       "link set {0} txqueuelen 10000 up\nroute add default dev {0} table {1}\nrule add fwmark {1} table {1}\n",
       device_name, packet_mark));
+  NetNamespace::current().set(fmt::format("ipv4/conf/{}/accept_local", device_name), "1");  // For the routers' packets.
   thread_ = std::jthread([this](const std::stop_token& stop) { carry(stop); });
 }
 
-void LagDevice::set_delays(std::map<Node, Duration> delays) {
+void LagDevice::set_delays(std::map<Node, Duration> delays, std::multimap<Node, Bursts> stalls) {
   const std::scoped_lock lock(mutex_);
   delays_ = std::move(delays);
+  stalls_ = std::move(stalls);
 }
 
-Duration LagDevice::delay_to(std::uint32_t address) {
+Instant LagDevice::due_at(std::uint32_t source, std::uint32_t destination) {
   const std::scoped_lock lock(mutex_);
-  const auto host = host_at(address);
-  const auto found = host ? delays_.find(*host) : delays_.end();
-  return found == delays_.end() ? 0s : found->second;
+  Instant due = steady_now();
+  const auto sender = host_at(source);
+  const auto host = host_at(destination);
+  if (!host) return due;
+  if (sender && sender->kind == NodeKind::control && delays_.contains(*host)) due += delays_[*host];
+  for (auto [stall, end] = stalls_.equal_range(*host); stall != end; ++stall) due = stall->second.next_rest(due);
+  return due;
 }
 
 void LagDevice::take_arrivals() {
@@ -44,7 +50,7 @@ void LagDevice::take_arrivals() {
     iphdr header{};
     std::memcpy(&header, packet.data(), sizeof header);
     if (held_.size() == max_held) continue;
-    held_.emplace(steady_now() + delay_to(ntohl(header.daddr)), std::vector(packet.begin(), packet.begin() + size));
+    held_.emplace(due_at(ntohl(header.saddr), ntohl(header.daddr)), std::vector(packet.begin(), packet.begin() + size));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "lab/fleet/child.hpp"
+#include "packet/balancer/paths/bfd.hpp"
 
 namespace hover::lab {
 namespace {
@@ -11,7 +12,7 @@ namespace {
 constexpr std::string_view fault_chains = R"(table lab {
   chain faults {}
   chain arriving { type filter hook prerouting priority 0; goto faults; }
-  chain starting { type filter hook output priority 0; goto faults; }
+  chain starting { type route hook output priority 0; goto faults; }
 }
 )";
 
@@ -39,6 +40,14 @@ std::string verdict_for(const PacketLoss& loss) {
   return fmt::format("ip length > {} {} drop", loss.over_bytes, chosen);
 }
 
+std::string rules_for(const std::vector<Node>& hosts, const RateLimit& limit) {
+  const std::string verdict = fmt::format("th dport != {{ {}, {} }} limit rate over {}/second burst 300 packets drop",
+                                          bfd::one_hop_port, bfd::multihop_port, limit.packets_per_s);
+  std::string rules;
+  for (const Node host : hosts) rules += limit.inbound ? rule({}, {host}, verdict) : rule({host}, {}, verdict);
+  return rules;
+}
+
 }  // namespace
 
 LossKind PacketLoss::kind() const {
@@ -58,9 +67,19 @@ LinkFaults::Id LinkFaults::lag(const std::vector<Node>& hosts, Duration delay) {
   return impose({.hosts = hosts, .peers = nodes_of(NodeKind::control, controller_count), .delay = delay});
 }
 
+LinkFaults::Id LinkFaults::limit(const std::vector<Node>& hosts, RateLimit limit) {
+  return impose({.hosts = hosts, .limit = limit});
+}
+
+LinkFaults::Id LinkFaults::hold(const std::map<Node, Bursts>& stalls) {
+  Fault fault{.stalls = stalls};
+  for (const auto& [host, bursts] : stalls) fault.hosts.push_back(host);
+  return impose(std::move(fault));
+}
+
 LinkFaults::Id LinkFaults::impose(Fault fault) {
   const std::scoped_lock lock(mutex_);
-  if (fault.delay && !lag_device_) lag_device_ = std::make_unique<LagDevice>();
+  if ((fault.delay || !fault.stalls.empty()) && !lag_device_) lag_device_ = std::make_unique<LagDevice>();
   note(fault, true);
   faults_.emplace(next_id_, std::move(fault));
   apply();
@@ -87,6 +106,7 @@ void LinkFaults::lift_each(bool lags) {
 }
 
 void LinkFaults::note(const Fault& fault, bool begins) {
+  if (fault.limit || !fault.stalls.empty()) return;
   FactKind kind = begins ? FactKind::cut : FactKind::healed;
   std::uint64_t value = 0;
   if (fault.delay) {
@@ -105,20 +125,24 @@ void LinkFaults::note(const Fault& fault, bool begins) {
 void LinkFaults::apply() {
   std::string rules;
   std::map<Node, Duration> delays;
-  std::set<Node> in_cuts;
+  std::multimap<Node, Bursts> stalls;
+  std::set<Node> barred;
   for (const auto& [id, fault] : faults_) {
-    if (fault.delay) {
-      for (const Node host : fault.hosts) delays[host] = std::max(delays[host], *fault.delay);
+    if (!fault.delay) barred.insert(fault.hosts.begin(), fault.hosts.end());
+    if (fault.delay || !fault.stalls.empty()) {
+      for (const Node host : fault.hosts) delays[host] = std::max(delays[host], fault.delay.value_or(0s));
+      stalls.insert(fault.stalls.begin(), fault.stalls.end());
       rules += rule(fault.peers, fault.hosts,
-                    fmt::format("iifname != \"{}\" meta mark set {}", LagDevice::device_name, LagDevice::packet_mark));
+                    fmt::format("meta iif != \"{}\" meta mark set {}", LagDevice::device_name, LagDevice::packet_mark));
+    } else if (fault.limit) {
+      rules += rules_for(fault.hosts, *fault.limit);
     } else {
-      in_cuts.insert(fault.hosts.begin(), fault.hosts.end());
       rules += rule(fault.hosts, fault.peers, fault.loss ? verdict_for(*fault.loss) : "drop");
       if (!fault.one_way) rules += rule(fault.peers, fault.hosts, "drop");
     }
   }
-  shortcuts_.bar(std::move(in_cuts));
-  if (lag_device_) lag_device_->set_delays(std::move(delays));
+  shortcuts_.bar(std::move(barred));
+  if (lag_device_) lag_device_->set_delays(std::move(delays), std::move(stalls));
   if (!rules.empty()) rules.insert(0, fault_chains);
   run_tool({"nft", "-f", "-"}, "add table lab\ndelete table lab\n" + rules);
 }

@@ -20,8 +20,14 @@ struct PacketLoss {
   [[nodiscard]] LossKind kind() const;
 };
 
-// Partitions, losses and lags, as nftables rules in the fabric. They may overlap. Every packet of a host crosses the
-// fabric of its own machine, so that one alone need hold the rule. Safe to share between threads.
+// A link that loses what exceeds its rate, beyond a short queue. It gives BFD priority, as routers do.
+struct RateLimit {
+  std::int64_t packets_per_s = 0;
+  bool inbound = false;
+};
+
+// Partitions, losses, limits and lags, as nftables rules in the fabric. They may overlap. Every packet of a host
+// crosses the fabric of its own machine, so that one alone need hold the rule. Safe to share between threads.
 class LinkFaults {
  public:
   using Id = int;
@@ -33,18 +39,23 @@ class LinkFaults {
   Id lose(const std::vector<Node>& hosts, const std::vector<Node>& receivers, PacketLoss loss);
   // Delays what the controllers send to the hosts.
   Id lag(const std::vector<Node>& hosts, Duration delay);
+  // Neither of these two is noted as a fact, so neither excuses a wait.
+  Id limit(const std::vector<Node>& hosts, RateLimit limit);
+  Id hold(const std::map<Node, Bursts>& stalls);
   void lift(Id id);
   void lift_cuts() { lift_each(false); }
   void lift_lags() { lift_each(true); }
 
  private:
-  // A lag if it has a delay, and otherwise a cut, which `loss` makes partial.
+  // A cut, unless one of the last four says otherwise. `loss` makes it partial.
   struct Fault {
     std::vector<Node> hosts;
     std::vector<Node> peers;
     bool one_way = false;
     std::optional<Duration> delay;
     std::optional<PacketLoss> loss;
+    std::optional<RateLimit> limit;
+    std::map<Node, Bursts> stalls;
   };
 
   Id impose(Fault fault);

@@ -29,6 +29,10 @@ std::string amounts(const Event& event) {
       return fmt::format(": {:g}% of its {}{}{}", event.share * 100, event.by_path ? "paths" : "packets",
                          event.over_bytes > 0 ? fmt::format(" over {} bytes", event.over_bytes) : "",
                          event.from.empty() ? "" : " to" + describe(event.from));
+    case Action::limit:
+      return fmt::format(" to {} packets a second {}", event.packets_per_s, event.inbound ? "in" : "out");
+    case Action::stall:
+      return fmt::format(": {:g}% of every {} s", event.share * 100, event.every_s);
     case Action::starve:
       return fmt::format(" to {} of a core", event.cpu);
     case Action::lag:

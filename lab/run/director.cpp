@@ -1,6 +1,8 @@
 #include "lab/run/director.hpp"
 
 #include <algorithm>
+#include <cmath>
+#include <numbers>
 #include <thread>
 
 #include "lab/fleet/tasks.hpp"
@@ -126,6 +128,12 @@ std::shared_future<void> Director::begin(Event event, Instant start) {
     case Action::starve:
       starve(event, start);
       break;
+    case Action::stall:
+      stall(event, start);
+      break;
+    case Action::limit:
+      limit(event, start);
+      break;
     case Action::partition:
     case Action::lag:
       break_links(event, start);
@@ -193,6 +201,38 @@ void Director::starve(const Event& event, Instant start) {
     return steady_now() + look_every >= end || hosts.unchanged(marks).empty();
   };
   if (!hold()) in_background([hold] { await(from_seconds(max_seconds), hold, look_every); });
+}
+
+// Hosts stall out of step, as those of different machines would.
+void Director::stall(const Event& event, Instant start) {
+  const Duration period = from_seconds(event.every_s);
+  Instant end = start + from_seconds(*event.for_s);
+  if (lab_.plan.checked) end = std::min(end, lab_.instant_of(lab_.scenario.duration_s));
+  std::map<Node, Bursts> stalls;
+  for (const Node host : hosts_of(event.targets, lab_.plan)) {
+    const double phase = std::fmod(host.index * std::numbers::phi, 1);
+    stalls[host] = {start + from_seconds(phase * event.every_s), end, period,
+                    from_seconds(event.share * event.every_s)};
+  }
+  if (stalls.empty()) return;
+  afterwards(event, start, [this, fault = lab_.links.hold(stalls)] { lab_.links.lift(fault); });
+  for (const auto& entry : stalls) {
+    in_background([this, host = entry.first, bursts = entry.second] {
+      for (Instant begin = bursts.first; begin < bursts.end; begin += bursts.period) {
+        std::this_thread::sleep_until(begin);
+        const Hosts::Marks paused = lab_.hosts.pause({host});
+        std::this_thread::sleep_until(bursts.next_rest(begin));
+        lab_.hosts.resume(paused);
+      }
+    });
+  }
+}
+
+void Director::limit(const Event& event, Instant start) {
+  const Nodes hosts = hosts_of(event.targets, lab_.plan);
+  if (hosts.empty()) return;
+  const LinkFaults::Id fault = lab_.links.limit(hosts, {event.packets_per_s, event.inbound});
+  afterwards(event, start, [this, fault] { lab_.links.lift(fault); });
 }
 
 void Director::wake(NodeKind kind) {

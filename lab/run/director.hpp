@@ -32,6 +32,8 @@ class Director {
   void shut_down(const Event& event, Instant start);
   void pause(const Event& event, Instant start);
   void starve(const Event& event, Instant start);
+  void stall(const Event& event, Instant start);
+  void limit(const Event& event, Instant start);
   void break_links(const Event& event, Instant start);
   void lose(const Event& event, Instant start);
   void patch(const Event& event, Instant start);

@@ -33,8 +33,10 @@ const std::vector<Form>& forms() {
       {"start", {"target"}, {"disk"}},
       {"pause", {"target"}, {"for_s"}},
       {"starve", {"target", "cpu"}, {"for_s"}},
+      {"stall", {"target", "share", "every_s", "for_s"}, {}},
       {"partition", {"target", "from"}, {"for_s", "one_way"}},
       {"lose", {"target"}, {"from", "share", "over_bytes", "by_path", "for_s"}},
+      {"limit", {"target", "packets_per_s"}, {"inbound", "for_s"}},
       {"lag", {"target", "delay_s"}, {"for_s"}},
       {"add", {"target"}, {}, NodeKind::backend},
       {"drain", {"target"}, {"spread_s"}, NodeKind::backend},
@@ -104,6 +106,8 @@ void read_amounts(const TomlTable& table, Event& event) {
   if (auto value = table.find("share")) event.share = value->number(0, 1);
   if (auto value = table.find("over_bytes")) event.over_bytes = static_cast<int>(value->integer(0, UINT16_MAX));
   if (auto value = table.find("by_path")) event.by_path = value->boolean();
+  if (auto value = table.find("packets_per_s")) event.packets_per_s = value->integer(1, max_count);
+  if (auto value = table.find("inbound")) event.inbound = value->boolean();
   if (auto value = table.find("delay_s")) event.delay_s = value->number(0, max_seconds);
   if (auto value = table.find("weight")) event.weight = static_cast<int>(value->integer(1, max_weight));
   if (auto value = table.find("percent_per_min")) event.percent_per_min = value->number(least, 1e6);
@@ -111,7 +115,8 @@ void read_amounts(const TomlTable& table, Event& event) {
   if (auto value = table.find("replace")) event.replace = value->boolean();
   if (auto value = table.find("force")) event.force = value->boolean();
   if (auto value = table.find("spread_s")) event.spread_s = static_cast<int>(value->integer(0, UINT16_MAX));
-  if (auto value = table.find("every_s")) event.every_s = value->number(0, max_seconds);
+  if (auto value = table.find("every_s"))
+    event.every_s = value->number(event.action == Action::stall ? 0.05 : 0, max_seconds);
   if (auto value = table.find("flows")) event.flows = value->integer(1, max_count);
   if (auto value = table.find("connections")) event.connections = value->integer(1, max_count);
   if (auto value = table.find("rate")) event.rate = value->integer(1, RebalanceRequest::max_rate);

@@ -127,6 +127,7 @@ std::vector<Event> read_events(const TomlValue& value, const Scenario& scenario,
     Event event = read_event(table, lineup, Random(scenario.seed, events.size()));
     event.at_s = at_s;
     event.flows = scaled(event.flows, scale);
+    event.packets_per_s = scaled(event.packets_per_s, scale);
     event.connections = scaled(event.connections, scale);
     lineup.apply(event);
     events.push_back(std::move(event));

@@ -28,8 +28,10 @@ enum class Action : uint8_t {
   start,
   pause,
   starve,
+  stall,
   partition,
   lose,
+  limit,
   lag,
   add,
   drain,
@@ -66,6 +68,8 @@ struct Event {
   double share = 1;
   int over_bytes = 0;
   bool by_path = false;
+  int64_t packets_per_s = 0;
+  bool inbound = false;
   double delay_s = 0;
   int weight = 0;
   double percent_per_min = 0;
