@@ -448,13 +448,14 @@ void Balancer::note_company(Instant now) {
 }
 
 void Balancer::watch_router_link(Instant now) {
-  router_link_.tick({.balancers = peers_.count() + 1,
-                     .wants_traffic = ready(),
-                     .is_overloaded = self_check_.is_starved() || peers_.are_flooded(now),
-                     .has_other_cause = self_check_.worst().loss_percent >= Losses::least_percent,
-                     .forwarded = engine_counts_.forwarded,
-                     .shed = engine_counts_.drops[Drop::first_syn] + engine_counts_.drops[Drop::queue_full]},
-                    now);
+  router_link_.tick(
+      {.balancers = peers_.count() + 1,
+       .wants_traffic = ready(),
+       .is_overloaded = self_check_.is_starved() || peers_.are_flooded(now) || paths_.load().is_congested(),
+       .has_other_cause = self_check_.worst().loss_percent >= Losses::least_percent,
+       .forwarded = engine_counts_.forwarded,
+       .shed = engine_counts_.drops[Drop::first_syn] + engine_counts_.drops[Drop::queue_full]},
+      now);
   if (const bool is_routed = router_link_.is_routed(now); is_routed != std::exchange(is_routed_, is_routed)) {
     retellings_ = tellings_of_a_change;
     report_at_ = compared_at_ = Instant::min();
@@ -471,7 +472,8 @@ Fitness Balancer::fitness() const {
               .version = exchange_.version(),
               .unproven = poller_.unproven(last_ran_),
               .is_ready = ready(),
-              .has_room = withdrawal_.has_room() && !self_check_.is_starved()};
+              .has_room = withdrawal_.has_room() && !self_check_.is_starved(),
+              .spare_packets_per_s = paths_.load().spare_packets_per_s()};
   if (last_ran_ >= started_at_ + time_to_try_host) {
     const uint8_t percent = handicap().loss_percent;
     own.loss_percent = std::max(percent, router_link_.seen_percent());
@@ -493,7 +495,13 @@ void Balancer::review_standing(Instant now) {
   const bool hears_nobody = self_check_.is_deaf() && now > heard_at_data_port_ + report_interval;
   cut_off_ = hears_nobody && (cut_off_ || poller_.any_silent()) && peers_.count() != 0;
 
+  const bool was_losing = paths_.load().is_losing();
+  paths_.review_load(engine_counts_.forwarded + outbox_.forwarded, router_link_.seen_percent() / 100.0,
+                     poller_.interval(), now);
+  health_.set_lossy(paths_.load().may_be_full() || paths_.load().is_losing());
+
   Withdrawal::Measurements measured{poller_.losses(), handicap(), poller_.regained(), poller_.interval()};
+  measured.is_congested = paths_.load().is_congested();
   const DropCounts& drops = engine_counts_.drops;
   measured.packets = std::reduce(std::begin(drops.by_reason), std::end(drops.by_reason), engine_counts_.forwarded);
   measured.losses.members = poller_.members();
@@ -504,7 +512,9 @@ void Balancer::review_standing(Instant now) {
   if (withdrawal_.losses().gates.empty() && !measured.losses.gates.empty()) compared_at_ = Instant::min();
   withdrawal_.review(std::move(measured), now);
 
-  if (was_fit == is_fit() && std::abs(percent - told_loss_percent_) < Losses::least_percent) return;
+  if (was_fit == is_fit() && was_losing == paths_.load().is_losing() &&
+      std::abs(percent - told_loss_percent_) < Losses::least_percent)
+    return;
   told_loss_percent_ = percent;
   tell_of_change();
 }

@@ -108,6 +108,7 @@ class Balancer {
   [[nodiscard]] std::optional<Duration> fleet_clock() const { return fleet_clock_.offset(); }
   [[nodiscard]] TapServer& taps() { return taps_; }
   [[nodiscard]] const PathWatch& paths() const { return paths_; }
+  [[nodiscard]] const HealthBoard& health() const { return health_; }
   [[nodiscard]] const RouterLink& router_link() const { return router_link_; }
   [[nodiscard]] const Lookups& lookups() const { return lookups_; }
 

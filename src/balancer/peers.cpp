@@ -40,9 +40,11 @@ void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   known.relays_until = greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + greeting_lifetime : now;
   if (now < known.counted_at + shortest_count) return;
   const double seconds = std::chrono::duration<double>(now - std::exchange(known.counted_at, now)).count();
-  const uint64_t before = std::exchange(known.dropped, greeting.load.dropped);
-  if (known.dropped > before && static_cast<double>(known.dropped - before) > flood_drops_per_second * seconds)
-    flooded_until_ = now + greeting_lifetime;
+  const auto rate_of = [&](uint64_t& total, uint64_t next) {
+    return static_cast<double>(next - std::min(std::exchange(total, next), next)) / seconds;
+  };
+  known.packets_per_s = rate_of(known.forwarded, greeting.load.forwarded);
+  if (rate_of(known.dropped, greeting.load.dropped) > flood_drops_per_second) flooded_until_ = now + greeting_lifetime;
 }
 
 void Peers::hear(Ipv4 peer, const Reach& reach) {
@@ -152,6 +154,28 @@ bool Peers::is_deaf(Ipv4 peer, Instant now) const {
 bool Peers::can_relay(Ipv4 peer, Instant now) const {
   const auto found = peers_.find(peer);
   return found != peers_.end() && now < found->second.relays_until;
+}
+
+bool Peers::is_true_of_most(absl::FunctionRef<bool(const Fitness&)> holds, Instant now) const {
+  int lead = 0;
+  for (const auto& [address, peer] : peers_) {
+    const Fitness* fitness = peer.fitness.at(now);
+    if (fitness != nullptr && fitness->router != RouterSign::none && fitness->is_ready)
+      lead += holds(*fitness) ? 1 : -1;
+  }
+  return lead > 0;
+}
+
+double Peers::busiest_packets_per_s(Instant now) const {
+  double most = 0;
+  for (const auto& [address, peer] : peers_) most = std::max(most, now < peer.heard_until ? peer.packets_per_s : 0);
+  return most;
+}
+
+bool Peers::can_take(Ipv4 peer, uint32_t packets_per_s, Instant now) const {
+  const auto found = peers_.find(peer);
+  const Fitness* fitness = found != peers_.end() ? found->second.fitness.at(now) : nullptr;
+  return fitness == nullptr || fitness->can_take(packets_per_s);
 }
 
 Betters Peers::count_better(const Losses& losses, Instant now) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include "fleet/messages/messages.hpp"
 
@@ -48,6 +49,12 @@ class Peers {
 
   [[nodiscard]] bool can_relay(Ipv4 peer, Instant now) const;
 
+  // Of over half of those that get traffic, by their own word.
+  [[nodiscard]] bool is_true_of_most(absl::FunctionRef<bool(const Fitness&)> holds, Instant now) const;
+  [[nodiscard]] double busiest_packets_per_s(Instant now) const;
+  // Whether, as far as the peer has said, its link would carry so many more.
+  [[nodiscard]] bool can_take(Ipv4 peer, uint32_t packets_per_s, Instant now) const;
+
   // How many in service do better, by their own word.
   [[nodiscard]] Betters count_better(const Losses& losses, Instant now) const;
   // The most that a controller or a gate has lately counted.
@@ -79,7 +86,9 @@ class Peers {
     Instant hinted_at = Instant::min();
     uint64_t table_counter = UINT64_MAX;
     Digest table_digest{};
-    uint64_t dropped = UINT64_MAX;  // Its total at `counted_at`.
+    uint64_t dropped = UINT64_MAX;  // Its totals at `counted_at`.
+    uint64_t forwarded = UINT64_MAX;
+    double packets_per_s = 0;
     Instant counted_at;
     Bytes reach = Bytes(max_backends / 8);
 

@@ -59,16 +59,20 @@ void Metrics::keys(const NodeKeys& keys) {
 
 std::string Metrics::text() const { return prometheus::TextSerializer().Serialize(families_); }
 
-MetricsServer::MetricsServer(std::string role, Ipv4 address, NodeKeys keys)
+MetricsServer::MetricsServer(std::string role, Ipv4 address, NodeKeys keys, ReadyCheck is_ready)
     : role_(std::move(role)),
       keys_(std::move(keys)),
+      is_ready_(std::move(is_ready)),
       server_({.address = to_string(address), .port = metrics_port, .max_connections = max_connections},
               [this](const HttpRequest& request, HttpServer::Respond respond) { take(request, std::move(respond)); }) {}
 
 void MetricsServer::take(const HttpRequest& request, HttpServer::Respond respond) {
+  if (is_ready_ && request.method == "GET" && request.path == "/ready")
+    return respond(is_ready_(request.query.contains("router")) ? plain(200, "ready\n") : plain(503, "not ready\n"));
   const std::scoped_lock lock(mutex_);
   if (request.method != "GET" || request.path != "/metrics") {
-    respond(plain(404, "Only GET /metrics is served here.\n"));
+    respond(plain(
+        404, is_ready_ ? "Only GET /metrics and /ready are served here.\n" : "Only GET /metrics is served here.\n"));
   } else if (waiting_.size() == max_waiting) {
     respond(plain(503, "Too many scrapes are waiting.\n"));
   } else {

@@ -43,7 +43,10 @@ class Metrics {
 // machines need no locks and a process whose loop is stuck fails its scrape.
 class MetricsServer {
  public:
-  MetricsServer(std::string role, Ipv4 address, NodeKeys keys);
+  // With one, it also serves /ready. It is called on the server's thread, and told whether the query names a `router`.
+  using ReadyCheck = std::function<bool(bool is_routers)>;
+
+  MetricsServer(std::string role, Ipv4 address, NodeKeys keys, ReadyCheck is_ready = {});
 
   // Their fingerprints let `hover doctor` and an alert find a node that a rotation missed.
   void set_keys(NodeKeys keys) { keys_ = std::move(keys); }
@@ -56,6 +59,7 @@ class MetricsServer {
 
   std::string role_;
   NodeKeys keys_;
+  ReadyCheck is_ready_;
   std::mutex mutex_;
   std::vector<HttpServer::Respond> waiting_;
   HttpServer server_;

@@ -24,6 +24,7 @@ void describe(Metrics& metrics, const PathWatch& paths) {
   const SickPaths sick = paths.sick_paths();
   metrics.counter("measured_packets_total", "Sampled packets and probes that gates were asked about.", paths.counted());
   metrics.counter("lost_packets_total", "Measured packets that did not arrive.", paths.lost());
+  metrics.gauge("congested", "Whether it loses packets because links are full.", paths.load().is_congested());
   metrics.gauge("sick_paths", "Backends on the way to which it loses packets.", sick.total);
   for (const SickPath& path : sick.listed) {
     metrics.gauge("sick_path", "Such a backend, and what is done about it.", 1,

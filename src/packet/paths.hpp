@@ -10,6 +10,12 @@ namespace hover {
 inline constexpr uint32_t path_count = 16;
 inline constexpr uint16_t first_path_port = 61'440;  // Above the ports that Linux hands out.
 
+// A card picks a queue by those ports too, and 16 would fill few of its queues. So while nothing is lost, each path has
+// this many ports, and a flow's hash picks one. Probes take only the first, and so does every flow while there is a
+// fault.
+inline constexpr uint32_t ports_per_path = 256;
+static_assert(first_path_port + ports_per_path * path_count - 1 <= 0xffff);
+
 // With the tunnel's headers, a packet of this size fits any link. A longer one is called large.
 inline constexpr uint32_t largest_small_packet = 576 - tunnel_overhead;
 

@@ -47,6 +47,16 @@ TEST(Bfd, AnswerNamesTheSessionAndLastsAsLongAsTheRoutersOwnHellos) {
   EXPECT_EQ(patience_us(answer_to(up, true, 1'000'000)), 1'000'000);
 }
 
+TEST(Bfd, ASlowRouterIsToldToWaitForFewerHellosButNeverForOne) {
+  for (const auto& [interval_us, multiplier] : {std::pair{300'000, 5}, {1'000'000, 3}, {3'000'000, 2}}) {
+    Packet packet = from_router(up);
+    store32(&packet[12], interval_us);
+    ASSERT_TRUE(bfd::answer(packet.data(), true));
+    EXPECT_EQ(packet[2], multiplier);
+    EXPECT_EQ(patience_us(packet), multiplier * interval_us);
+  }
+}
+
 TEST(Bfd, WhatTheStandardDiscardsGetsNoAnswer) {
   const std::vector<std::tuple<const char*, size_t, uint8_t>> faults = {
       {"another version", 0, 0x40}, {"authenticated", 1, up | 4}, {"multipoint", 1, up | 1}, {"no multiplier", 2, 0},

@@ -139,7 +139,7 @@ TEST(Paths, AFlappingLinkIsSoonLeftAlone) {
 
 TEST(Paths, ALargeSegmentIsSplitIntoThoseThatItsSenderCouldHaveSent) {
   const auto tables = std::make_unique<Tables>();
-  tables->paths.set_splits({}, true);
+  tables->paths.set_remedy({}, 0, {}, true);
   Bytes payload(1301);
   for (size_t at = 0; at < payload.size(); ++at) payload[at] = remix(at);
   for (const char* text : {"192.0.2.1", "2001:db8::1"}) {

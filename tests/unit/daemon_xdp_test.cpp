@@ -73,8 +73,9 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
       Bytes expected =
           in_ethernet(in_udp(self, verdict.next_hop, labelled(verdict.label, {packet.begin(), packet.end()})));
       std::rotate(expected.begin(), expected.begin() + 6, expected.begin() + 12);
-      store16(&expected[34],
-              first_path_port + balancers[0].view.tables().paths.path_for(verdict.label.backend, arrival.hash));
+      PathTable& paths = balancers[0].view.tables().paths;
+      const BackendId gate = verdict.label.backend;
+      store16(&expected[34], paths.port_for(gate, arrival.hash, paths.path_for(gate, arrival.hash)));
       frame.resize(expected.size());  // What follows the IP packet is padding.
       ASSERT_EQ(frame, expected);
     }
@@ -214,7 +215,7 @@ TEST_F(Xdp, ASickPathsRemedyHoldsUntilItIsLifted) {
   };
   const int usual = port_taken(0, {}, false);
   ASSERT_GE(usual, first_path_port);
-  EXPECT_EQ(port_taken(0x5555'5555'5555'5555, {}, false), usual ^ 5);
+  EXPECT_EQ(port_taken(0x5555'5555'5555'5555, {}, false), first_path_port + (usual % path_count ^ 5));
   EXPECT_EQ(port_taken(0, balancer_address(1), false), 0);
   EXPECT_EQ(port_taken(0, {}, true), 0);
   EXPECT_EQ(port_taken(0, {}, false), usual);

@@ -8,6 +8,13 @@
 namespace hover {
 namespace {
 
+// A backend that crashes in an overload is left out this much later.
+constexpr Duration longest_excuse = 2s;
+
+bool is_lost(const Condition& condition) {
+  return condition.contact != Condition::Contact::answers || condition.doubted;
+}
+
 // A door's SYNs go to all the backends of the best rank that any has. So if none is well, health is ignored: the fault
 // is more likely the observer's. Even then a backend with no listener is no use, and one that has not crashed is a
 // better bet than one that may have.
@@ -93,20 +100,67 @@ std::string Condition::complaint() const {
 void HealthBoard::set(const Backend& backend, Condition condition) {
   Condition& known = conditions_[index_of(backend.id)];
   if (condition == known) return;
+  if (is_lost(condition) && !is_lost(known) && known.heard && (is_lossy_ || is_unsteady(backend.id)))
+    troubles_[backend.id].excused_until = now_ + longest_excuse;
+  known = std::move(condition);
+  believe(backend);
+}
+
+void HealthBoard::believe(const Backend& backend) {
+  Condition condition = of(backend.id);
+  if (const auto found = troubles_.find(backend.id); found != troubles_.end() && now_ < found->second.excused_until) {
+    condition.contact = Condition::Contact::answers;
+    condition.doubted = false;
+  }
+  Condition& known = believed_[index_of(backend.id)];
+  if (condition == known) return;
   stale_ = true;
   // A pool's last gates keep their doors when they are lost, and its SYNs go to the other pools of a split.
-  const bool is_lost = known.contact == Condition::Contact::answers && condition.contact != known.contact;
-  if (is_lost && is_informed_ && tables_.open_doors[index_of(backend.id)].get() != 0)
+  const bool has_gone = known.contact == Condition::Contact::answers && condition.contact != known.contact;
+  if (has_gone && is_informed_ && tables_.open_doors[index_of(backend.id)].get() != 0)
     tables_.moves.note_doors(backend.id, 0);
   const std::string complaint = condition.complaint();
   if (std::exchange(known, std::move(condition)).complaint() == complaint) return;
-  if (!news_budget_.spend()) {
-    ++untold_;
-  } else if (complaint.empty()) {
-    news_.push_back(fmt::format("backend {} is healthy again", backend.address));
-  } else {
-    news_.push_back(fmt::format("backend {} is unhealthy: {}", backend.address, complaint));
+  tell(complaint.empty() ? fmt::format("backend {} is healthy again", backend.address)
+                         : fmt::format("backend {} is unhealthy: {}", backend.address, complaint));
+}
+
+void HealthBoard::tell(std::string line) {
+  if (news_budget_.spend()) return news_.push_back(std::move(line));
+  ++untold_;
+}
+
+void HealthBoard::note_lag(BackendId id, uint32_t polls_behind) {
+  if (Stalls::is_late(polls_behind)) troubles_[id].stalls.note_late_answer(is_lost(of(id)), now_);
+}
+
+void HealthBoard::forget(BackendId id) {
+  conditions_[index_of(id)] = believed_[index_of(id)] = {};
+  troubles_.erase(id);
+}
+
+bool HealthBoard::is_unsteady(BackendId id) const {
+  const auto found = troubles_.find(id);
+  return found != troubles_.end() && found->second.is_unsteady;
+}
+
+size_t HealthBoard::unsteady() const {
+  return std::ranges::count_if(troubles_, [](const auto& entry) { return entry.second.is_unsteady; });
+}
+
+void HealthBoard::review_troubles() {
+  for (auto& [id, trouble] : troubles_) {
+    const Backend& backend = set_->set.backends[index_of(id)];
+    if (is_lost(of(id)) && !is_lost(believed(id)) && now_ >= trouble.excused_until) believe(backend);
+    const bool is_unsteady = trouble.stalls.is_unsteady(now_) || (trouble.is_unsteady && now_ < trouble.excused_until);
+    if (std::exchange(trouble.is_unsteady, is_unsteady) == is_unsteady) continue;
+    stale_ = true;
+    tell(is_unsteady ? fmt::format("backend {} keeps stalling, so others get its new connections", backend.address)
+                     : fmt::format("backend {} has stopped stalling", backend.address));
   }
+  std::erase_if(troubles_, [&](const auto& entry) {
+    return !entry.second.is_unsteady && entry.second.stalls.are_forgotten(now_) && now_ >= entry.second.excused_until;
+  });
 }
 
 void HealthBoard::set_shunned(BackendId id, bool is_shunned) {
@@ -124,7 +178,9 @@ void HealthBoard::note_informed() {
 }
 
 void HealthBoard::tick(Duration elapsed) {
+  now_ += elapsed;
   news_budget_.earn(elapsed);
+  review_troubles();
   if (untold_ != 0 && news_budget_.has(10) && news_budget_.spend()) {
     news_.push_back(fmt::format("{} more changes of health were not logged", std::exchange(untold_, 0)));
   }
@@ -135,7 +191,7 @@ std::vector<Ipv4> HealthBoard::out_of_reach(size_t most) const {
   std::vector<Ipv4> gates;
   if (!set_) return gates;
   for (const Backend& backend : set_->set.backends) {
-    if (of(backend.id).contact == Condition::Contact::control_only && gates.size() < most)
+    if (believed(backend.id).contact == Condition::Contact::control_only && gates.size() < most)
       gates.push_back(backend.address);
   }
   return gates;
@@ -144,7 +200,7 @@ std::vector<Ipv4> HealthBoard::out_of_reach(size_t most) const {
 bool HealthBoard::is_mostly_confirmed(std::span<const Backend> backends) const {
   int64_t lead = 0;
   for (const Backend& backend : backends) {
-    const Condition& condition = of(backend.id);
+    const Condition& condition = believed(backend.id);
     if (backend.state == BackendState::active && condition.contact == Condition::Contact::answers)
       lead += condition.unconfirmed ? -backend.weight : backend.weight;
   }
@@ -161,7 +217,7 @@ struct HealthBoard::Best {
 // left empty only ranks lower, so it still serves a port that has no other.
 void HealthBoard::leave_out_unconfirmed(Best& best) const {
   if (!is_fleet_confirmed_ && !is_mostly_confirmed(best.backends)) return;
-  const auto is_unconfirmed = [&](const Backend& backend) { return of(backend.id).unconfirmed; };
+  const auto is_unconfirmed = [&](const Backend& backend) { return believed(backend.id).unconfirmed; };
   if (std::ranges::all_of(best.backends, is_unconfirmed)) {
     best.rank = std::max(best.rank, Rank::answers);
   } else {
@@ -172,10 +228,15 @@ void HealthBoard::leave_out_unconfirmed(Best& best) const {
 HealthBoard::Best HealthBoard::best_at(Door door, std::span<const Backend> pool) const {
   std::vector<Backend> best;
   Rank best_rank = is_informed_ ? Rank::deaf : Rank::well;
+  int64_t steady_lead = 0;
+  for (const Backend& backend : pool) {
+    if (backend.state == BackendState::active && rank_at(door, believed(backend.id)) == Rank::well)
+      steady_lead += is_unsteady(backend.id) ? -backend.weight : backend.weight;
+  }
   for (const Backend& backend : pool) {
     if (backend.state != BackendState::active) continue;
-    const Rank rank =
-        std::max(rank_at(door, of(backend.id)), shunned_[index_of(backend.id)] ? Rank::lossy : Rank::well);
+    const bool is_spared = shunned_[index_of(backend.id)] || (steady_lead >= 0 && is_unsteady(backend.id));
+    const Rank rank = std::max(rank_at(door, believed(backend.id)), is_spared ? Rank::lossy : Rank::well);
     if (rank < best_rank) best.clear();
     best_rank = std::min(best_rank, rank);
     if (rank == best_rank) best.push_back(backend);
@@ -191,10 +252,11 @@ void HealthBoard::publish_limits(const Directory::Pool& pool, std::span<const ui
   // Under any other policy a gate also turns SYNs away for being over its bound.
   tables_.is_capped[pool.number].set(set_->policy.balance == Balance::weight &&
                                      std::ranges::all_of(pool.members, [&](const Backend& member) {
-                                       return doors_open[index_of(member.id)] == 0 || of(member.id).is_near_cap;
+                                       return doors_open[index_of(member.id)] == 0 || believed(member.id).is_near_cap;
                                      }));
   for (const Backend& member : pool.members)
-    tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active && of(member.id).accepting);
+    tables_.ignores_drain[index_of(member.id)].set(member.state != BackendState::active &&
+                                                   believed(member.id).accepting);
 }
 
 // A door may have a new index. So doors are opened before the splits name them, and closed only afterwards.
@@ -216,7 +278,7 @@ void HealthBoard::publish() {
       for (const Backend& backend : best.backends) doors_open[index_of(backend.id)] |= index.bit();
       // A gate at its cap fills and empties many times a second. It keeps its slots, so that every copy of a SYN meets
       // it, and is left out only of the standby list, where a SYN ends that has found no room.
-      const auto is_booked = [&](const Backend& backend) { return of(backend.id).is_booked; };
+      const auto is_booked = [&](const Backend& backend) { return believed(backend.id).is_booked; };
       install_standby(tables_, index, roomiest(best.backends, is_booked));
       if (!best.backends.empty() && std::ranges::all_of(best.backends, is_booked)) full_doors |= index.bit();
       ranks.back().at(at.index) = best.rank;

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <map>
+
 #include "balancer/floods/budget.hpp"
+#include "balancer/health/stalls.hpp"
 #include "balancer/placement/directory.hpp"
 #include "balancer/placement/former_choices.hpp"
 #include "fleet/messages/messages.hpp"
@@ -32,6 +35,9 @@ struct Condition {
 };
 
 // Steers SYNs, for each pool, port and family by itself, and tells of each change in a backend's health.
+//
+// Each change moves SYNs, which is work for the whole fleet. So a silence that an overload explains is believed only
+// once it has lasted, and a backend that keeps stalling gets no SYNs while at least half of its pool is steady.
 class HealthBoard {
  public:
   HealthBoard(Tables& tables, const Directory& directory, FormerChoices& former)
@@ -42,7 +48,12 @@ class HealthBoard {
   void set(const Backend& backend, Condition condition);
   // Too many packets are lost on every way to the gate, so it is to get no SYNs while others can take them.
   void set_shunned(BackendId id, bool is_shunned);
-  void forget(BackendId id) { conditions_[index_of(id)] = {}; }
+  // For each answer that came by the way of clients' packets, before set(). So many polls have been sent since its own.
+  void note_lag(BackendId id, uint32_t polls_behind);
+  // Whether this balancer's own link may be losing polls.
+  void set_lossy(bool is_lossy) { is_lossy_ = is_lossy; }
+  void forget(BackendId id);
+  [[nodiscard]] size_t unsteady() const;
 
   // Call once the directory has followed the set.
   void follow(SharedSet set);
@@ -63,6 +74,18 @@ class HealthBoard {
  private:
   struct Best;
 
+  // Kept only for a gate whose answers have lately been late or missing.
+  struct Trouble {
+    Stalls stalls;
+    Instant excused_until = Instant::min();
+    bool is_unsteady = false;
+  };
+
+  [[nodiscard]] const Condition& believed(BackendId id) const { return believed_[index_of(id)]; }
+  [[nodiscard]] bool is_unsteady(BackendId id) const;
+  void believe(const Backend& backend);
+  void review_troubles();
+  void tell(std::string line);
   [[nodiscard]] bool is_mostly_confirmed(std::span<const Backend> backends) const;
   void leave_out_unconfirmed(Best& best) const;
   [[nodiscard]] Best best_at(Door door, std::span<const Backend> pool) const;
@@ -74,11 +97,15 @@ class HealthBoard {
   FormerChoices& former_;
   SharedSet set_;
   std::vector<Condition> conditions_{max_backends};
+  std::vector<Condition> believed_{max_backends};  // The same, but for silences that are excused.
+  std::map<BackendId, Trouble> troubles_;
+  Instant now_;  // The sum of the ticks.
   std::vector<bool> shunned_ = std::vector<bool>(max_backends);
   std::vector<std::string> news_;
   Budget news_budget_{10, 100};
   uint64_t untold_ = 0;
   bool stale_ = false;
+  bool is_lossy_ = false;
   bool is_informed_ = false;
   bool is_fleet_confirmed_ = true;
   bool is_out_of_touch_ = true;

@@ -270,7 +270,8 @@ void Poller::poll(BackendId id, Ways ways, Instant now) {
   paths_.note_poll(id, request.serial);
   cuts_.drop(id);
   // What looks like a cut may be one dead link, which the polls' ports happen to choose.
-  if (gate.via && ways.direct) gate.message_path = gate.message_path % (path_count - 1) + 1;
+  if ((gate.via || gate.misses >= ways_in_a_round) && ways.direct && !ways.is_probe)
+    gate.message_path = gate.message_path % (path_count - 1) + 1;
   if (!gate.via && gate.message_path != 0 && gate.serial % polls_per_knock == 0) send_knock(gate.node);
   if (ways.direct) channel_.send(gate.address, request, {}, ways.is_probe ? Aim::control_path : Aim::data_path);
   if (ways.relay) channel_.send(gate.address, request, ways.relay, Aim::data_path);
@@ -340,6 +341,7 @@ void Poller::take(const Received& message, const PollAnswer& answer, Instant now
   // A probe's answer may have overtaken this one.
   if (by_clients_way && after(answer.serial, gate.reached) && !after(answer.serial, gate.serial)) {
     gate.reached = answer.serial;
+    health_.note_lag(*id, gate.serial - answer.serial);
     note_reached(*id, status, now);
     if (!message.via) gate.note_round_trip(sent ? now - sent->at : PollSchedule::longest_step);
     if (!is_news) note_contact(*id, health_.of(*id));
@@ -431,7 +433,9 @@ void Poller::note_contact(BackendId id, Condition condition) {
 
 void Poller::note_way(Watched& gate, Ipv4 via) {
   if (!via) gate.direct_misses = 0;
-  if (via == gate.via || (via && gate.direct_misses <= misses_until_detour)) return;
+  // A full link loses polls too, and a detour would only fill another.
+  const uint32_t tolerated = paths_.load().may_be_full() ? 2 * misses_until_silent : misses_until_detour;
+  if (via == gate.via || (via && gate.direct_misses <= tolerated)) return;
   gate.via = via;
   routes_stale_ = true;
 }

@@ -103,7 +103,9 @@ std::vector<Bytes> split_for(Tables& tables, const Label& label, ByteView packet
 
 uint8_t label_for_path(Tables& tables, const Label& label, FlowHash hash, std::span<uint8_t> datagram) {
   write_label(datagram.data(), label, datagram[label_size] >> 4 == 4);
-  return tables.paths.depart(label, hash, datagram.size() - label_size, datagram.data());
+  const uint32_t path = tables.paths.path_for(label.backend, hash);
+  tables.paths.depart(label, path, datagram.size() - label_size, datagram.data());
+  return path;
 }
 
 }  // namespace hover

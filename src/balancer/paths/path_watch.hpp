@@ -6,6 +6,7 @@
 #include "balancer/health/health.hpp"
 #include "balancer/outbox.hpp"
 #include "balancer/paths/answer_meter.hpp"
+#include "balancer/paths/link_load.hpp"
 #include "balancer/paths/path_ledger.hpp"
 #include "balancer/peers.hpp"
 
@@ -19,6 +20,9 @@ namespace hover {
 //
 // A new fault also puts a few other gates on trial, the witnesses. What most of them lose is lost on this balancer's
 // own link, however many gates there are.
+//
+// Probes take only what LinkLoad allows them, so a busy way is judged by its clients' packets too. A loss that a full
+// link may explain gets no response while the links are congested, and a detour goes only to a peer that has room.
 //
 // Where polls have priority, a packet in a long queue looks lost until it comes. Once that has happened, a loss must
 // last for some seconds to be believed.
@@ -44,6 +48,10 @@ class PathWatch {
   // A balancer that is starved of CPU sends no probes: they would add to its work, and leave too late to be counted.
   void tick(Duration elapsed, size_t members, bool is_starved, Instant now);
 
+  // Call it about ten times a second. `forwarded` is a running total, and `router_loss` the share lost on the way here.
+  void review_load(uint64_t forwarded, double router_loss, Duration round, Instant now);
+  [[nodiscard]] const LinkLoad& load() const { return load_; }
+
   // The gates that should be polled now, so that their trials can begin.
   [[nodiscard]] std::vector<BackendId> take_summoned() { return std::exchange(summoned_, {}); }
 
@@ -62,13 +70,18 @@ class PathWatch {
     PathLedger ledger;
     FaultMemory faults;
     PathResponse response;
+    Ipv4 relay;
     AnswerMeter::Place newest_answer;
-    uint8_t loss_percent = 0;  // In its last trial, even if that is too little for a fault.
+    Deliveries unjudged;       // Of clients' packets.
+    uint8_t loss_percent = 0;  // When it was last judged, even if that is too little for a fault.
     bool counts = false;       // A gate of 0.5.0 does not.
     bool is_suspect = false;
     bool is_on_trial = false;
     Instant failing_since = Instant::max();  // Every trial from then on has shown a fault.
     Instant next_trial_at = Instant::min();
+    uint8_t wide_losses = 0;  // Recent answers that told of a loss while its flows took every port.
+    Instant wide_loss_at = Instant::min();
+    Instant narrow_until = Instant::min();
 
     [[nodiscard]] bool needs_trials() const { return is_suspect || faults.held(); }
   };
@@ -79,15 +92,19 @@ class PathWatch {
   };
 
   [[nodiscard]] SentCounts sent_to(BackendId id) const;
+  [[nodiscard]] std::vector<uint8_t> witnesses_losses() const;  // In percent, and in order.
+  [[nodiscard]] double widespread_loss() const;
   void weigh(BackendId id, const Deliveries& deliveries, bool came_directly, Instant now);
   void judge_trial(BackendId id, const Deliveries& deliveries, Instant now);
-  void note_latecomers(BackendId id, Instant now);
+  void judge_samples(BackendId id, const Deliveries& deliveries, Instant now);
+  void excuse_queue(BackendId id, Instant now);
   void summon(BackendId id);
   [[nodiscard]] bool begin_trial(BackendId id, Instant now);
-  void review_link();
+  void review_link(Instant now);
   void send_probes(BackendId id, uint32_t size, uint32_t copies);
   [[nodiscard]] Ipv4 relay_for(BackendId id, Instant now) const;
   void respond(BackendId id, Instant now);
+  void publish(BackendId id, Instant now);
   [[nodiscard]] SickPath describe(BackendId id) const;
 
   Tables& tables_;
@@ -100,7 +117,8 @@ class PathWatch {
   std::vector<BackendId> witnesses_;
   std::vector<BackendId> summoned_;
   AnswerMeter answers_;
-  Budget trials_{50, 20};
+  LinkLoad load_{peers_};
+  Budget trials_;
   Budget news_budget_{5, 50};
   std::vector<std::string> news_;
   Instant review_at_;

@@ -35,6 +35,12 @@ bool Withdrawal::fits_into(size_t peers_with_room) const {
   return peers_with_room != 0 && all <= light_packets_per_s / 2 * static_cast<double>(peers_with_room);
 }
 
+// One that has left asks only that its peers lose nothing.
+uint32_t Withdrawal::packets_per_peer() const {
+  if (!handicap_.is_sampled || handicap_.loss_percent >= 50 || !losses_.gates.empty()) return 0;
+  return 1 + (has_left_ ? 0 : static_cast<uint32_t>(packets_per_s_) / std::max<size_t>(peers_.count(), 1));
+}
+
 void Withdrawal::note_handicap(Handicap handicap, Instant now) {
   const bool counts = handicap.loss_percent >= (has_left_ ? Losses::least_percent : least_percent_to_leave);
   const bool is_out_for_loss = has_left_ && handicap_.is_sampled;
@@ -58,8 +64,12 @@ void Withdrawal::review(Measurements measured, Instant now) {
   count_packets(measured.packets, elapsed);
   note_handicap(std::move(measured.handicap), now);
   losses_ = std::move(measured.losses);
-  losses_.loss_percent = handicap_.loss_percent;
+  is_congested_ = measured.is_congested && handicap_.is_sampled;
   losses_.is_sampled = handicap_.is_sampled;
+  losses_.packets_per_peer = packets_per_peer();
+  // Routers would give its packets to all peers, and not just to the better ones.
+  const auto lacks_room = [&](const Fitness& peer) { return !peer.can_take(losses_.packets_per_peer); };
+  losses_.loss_percent = is_congested_ || peers_.is_true_of_most(lacks_room, now) ? 0 : handicap_.loss_percent;
   count(handicapped_for_, handicap_.loss_percent != 0);
 
   // A few gates that come and go are lossy themselves, and no better reached from elsewhere. That is no excuse for a
@@ -73,7 +83,10 @@ void Withdrawal::review(Measurements measured, Instant now) {
   count(behind_for_, is_behind);
 
   // If the handicap alone decides the matter, there is no need to wait for the peers' polls.
-  const Losses own{.members = losses_.members, .loss_percent = losses_.loss_percent, .is_sampled = losses_.is_sampled};
+  const Losses own{.members = losses_.members,
+                   .loss_percent = losses_.loss_percent,
+                   .is_sampled = losses_.is_sampled,
+                   .packets_per_peer = losses_.packets_per_peer};
   count(behind_by_handicap_for_, is_outdone(own, peers_.count_better(own, now).all));
 
   const Duration surely_behind_for = losses_.gates.empty() ? behind_for_ : std::min(behind_for_, steady_for_);
@@ -86,7 +99,8 @@ std::string Withdrawal::complaint() const {
   const bool lacks_gates = has_left_ && !losses_.gates.empty() && behind_by_handicap_for_ == Duration{};
   const bool has_fault = handicap_.loss_percent != 0 && !handicap_.is_sampled;
   if (lacks_gates && !has_fault) return "it has no way to gates that another balancer reaches";
-  return has_left_ || handicapped_for_ > handicap_.patience ? handicap_.text : "";
+  if (!has_left_ && handicapped_for_ <= handicap_.patience) return "";
+  return is_congested_ ? "the links are congested, and lose many packets" : handicap_.text;
 }
 
 }  // namespace hover

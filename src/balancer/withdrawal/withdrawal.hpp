@@ -27,15 +27,19 @@ struct Standing {
 // balancer leaves only once the rule has held for a while. It returns as soon as the rule does not hold, but a
 // link that keeps turning lossy is taken to be so for a while longer.
 //
+// A link that delivers most of its packets is left only for peers whose links have room, and never in congestion. A
+// peer that then starts to lose packets has none, so a move that has made things worse is undone.
+//
 // The clients of a lost gate get nothing through. So for them it also leaves to fewer peers, while those have room.
 class Withdrawal {
  public:
   struct Measurements {
     Losses losses;  // review() fills in `loss_percent` and `is_sampled`.
     Handicap handicap;
-    uint64_t regained = 0;  // How many times a lost gate has come back.
-    Duration round{};       // Of polls.
-    uint64_t packets = 0;   // All that have come, fakes too.
+    uint64_t regained = 0;      // How many times a lost gate has come back.
+    Duration round{};           // Of polls.
+    uint64_t packets = 0;       // All that have come, fakes too.
+    bool is_congested = false;  // As in LinkLoad.
   };
 
   explicit Withdrawal(const Peers& peers) : peers_(peers) {}
@@ -63,6 +67,7 @@ class Withdrawal {
   void note_handicap(Handicap handicap, Instant now);
   void count_packets(uint64_t packets, Duration elapsed);
   [[nodiscard]] bool fits_into(size_t peers_with_room) const;
+  [[nodiscard]] uint32_t packets_per_peer() const;
 
   const Peers& peers_;
   Losses losses_;
@@ -76,6 +81,7 @@ class Withdrawal {
   Duration steady_for_{};  // Since a lost gate last came back.
   Duration handicapped_for_{};
   Duration behind_by_handicap_for_{};
+  bool is_congested_ = false;  // And that explains its handicap.
   bool has_left_ = false;
   bool has_left_for_this_loss_ = false;
 };

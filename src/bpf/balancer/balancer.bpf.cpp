@@ -118,6 +118,11 @@ struct Job {
     return packet_at == ethernet_size + outer_size && payload + 1 <= frame.end && *payload == control_format;
   }
 
+  // Likewise.
+  [[nodiscard]] HOVER_INLINE bool holds_kernels_tunnel() const {
+    return packet_at != ethernet_size && pulse.leaves_tunnels.get() != 0;
+  }
+
   // The ECN field of the tunnel's header, once open_tunnel() has stepped over it.
   [[nodiscard]] HOVER_INLINE Ecn outer_ecn() const {
     return packet_at == ethernet_size ? Ecn::not_ect : ecn_in(frame.begin[ethernet_size + 1]);
@@ -177,10 +182,12 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   const Frame before(job.context);
   if (before.begin + ethernet_size > before.end) return XDP_ABORTED;
   const auto our_mac_and_more = load<uint64_t>(before.begin);
-  const Exit way = way_to(job.pulse, our_mac_and_more, verdict.next_hop);
+  const uint32_t path = job.tables.paths.path_for(verdict.label.backend, hash);
+  const Exit way = way_to(job.pulse, our_mac_and_more, verdict.next_hop, path);
   if (way.word == 0) return XDP_PASS;
   if (call<long>(BPF_FUNC_xdp_adjust_head, job.context,
                  static_cast<int>(job.packet_at - ethernet_size - tunnel_overhead)) != 0) {
+    ++job.counts.cramped;
     return XDP_PASS;
   }
 
@@ -194,7 +201,8 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   write_outer_headers(outer, job.tables.self, verdict.next_hop, hash, label_size + length);
   if (length > largest_small_packet) allow_fragments(outer, job.counts.frames + hash.low());
   write_label(outer + outer_size, verdict.label, ipv4);
-  store16(outer + 20, first_path_port + job.tables.paths.depart(verdict.label, hash, length, outer + outer_size));
+  store16(outer + 20, job.tables.paths.port_for(verdict.label.backend, hash, path));
+  job.tables.paths.depart(verdict.label, path, length, outer + outer_size);
   ++job.counts.forwarded;
   // A packet that came with a label has been observed already.
   if (job.packet_at != ethernet_size + tunnel_overhead)
@@ -396,7 +404,7 @@ HOVER_INLINE int balance_usual_frame(Job job) {
   if (const uint8_t* ip = job.packet(); job.ethertype() == ethertype_ipv4 && ip[9] != protocol::tcp) {
     job.packet_at += outer_size;
     const bool from_router = is_tunnelled(ip, tables.self) && tables.trusted.contains({load32(ip + 12)});
-    if (!from_router || may_change_inner(job.outer_ecn())) return unusual;
+    if (!from_router || job.pulse.leaves_tunnels.get() != 0 || may_change_inner(job.outer_ecn())) return unusual;
   }
   UsualPacket packet;
   if (!packet.read(tables, job.packet(), job.frame.end)) return unusual;
@@ -438,7 +446,7 @@ HOVER_INLINE int balance_frame(Job job) {
   if (is_ipv6_hello(job.frame)) return take_hello<false>(job);
   Case one;
   if (const Drop fault = job.open_tunnel(one.label); fault != Drop::none) return job.drop(fault);
-  if (job.holds_message() || one.label.leg == Leg::reply) return XDP_PASS;
+  if (job.holds_message() || one.label.leg == Leg::reply || job.holds_kernels_tunnel()) return XDP_PASS;
   if (!inherit_ecn(job.outer_ecn(), job.frame.begin + job.packet_at, job.frame.end)) return job.drop(Drop::bad_tunnel);
   one.verdict.reason = static_cast<Drop>(hover_parse(job.context, reinterpret_cast<CaseWords*>(&one), job.packet_at));
   if (one.verdict.reason == Drop::none && hover_recognise(reinterpret_cast<CaseWords*>(&one)) == 0)

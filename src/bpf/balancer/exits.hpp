@@ -4,6 +4,7 @@
 #pragma once
 
 #include "packet/address.hpp"
+#include "packet/paths.hpp"
 #include "packet/shared.hpp"
 
 namespace hover {
@@ -33,6 +34,7 @@ struct Outlet {
 struct Exits {
   static constexpr uint32_t max_cards = 7;
   static constexpr uint32_t max_outlets = 64;
+  static constexpr uint32_t max_gateways = 16;
   static constexpr uint32_t place_bits = 15;
   static constexpr uint32_t places_tried = 8;  // A next hop that finds them all taken is left to the threads.
 
@@ -45,15 +47,21 @@ struct Exits {
     Shared<uint32_t> hello_outlet;  // A card may take the tag off a frame before XDP sees it.
   };
 
+  struct Neighbour {
+    Shared<uint64_t> from_card[max_cards];  // An Exit.
+  };
+
   struct NextHop {
     Shared<uint64_t> address;
-    Shared<uint64_t> from_card[max_cards];  // An Exit.
+    Shared<uint64_t> choices;  // Four bits for each path: its place in `gateways`, or zero for `only`.
+    Neighbour only;
   };
 
   // On most hosts one card leads to one router for the whole fleet. This is then its Exit, and `next_hops` is not read.
   Shared<uint64_t> only_exit;
   Card cards[max_cards];
   Outlet outlets[max_outlets];
+  Neighbour gateways[max_gateways];  // Of the routes that have several. The first is not used.
   alignas(64) NextHop next_hops[1 << place_bits];
 
   // For a program that is run with no host to follow, as in a benchmark.
@@ -82,10 +90,13 @@ struct Exits {
     return nullptr;
   }
 
-  [[nodiscard]] HOVER_INLINE Exit look_up(uint64_t card_mac, Ipv4 next_hop) {
+  [[nodiscard]] HOVER_INLINE Exit look_up(uint64_t card_mac, Ipv4 next_hop, uint32_t path) {
     const uint32_t card = card_with(card_mac);
     const NextHop* known = find(next_hop, next_hop);
-    return {known != nullptr ? known->from_card[bounded(card, max_cards)].get() : 0};
+    if (known == nullptr) return {};
+    const uint64_t choice = known->choices.get() >> 4 * (path % path_count) & (max_gateways - 1);
+    const Neighbour& neighbour = choice == 0 ? known->only : gateways[bounded(choice, max_gateways)];
+    return {neighbour.from_card[bounded(card, max_cards)].get()};
   }
 };
 

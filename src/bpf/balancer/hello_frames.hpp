@@ -117,7 +117,8 @@ HOVER_INLINE bool answer_hello(xdp_md* context, Ipv4 self, Pulse& pulse) {
     store16(udp + 6, sum == 0 ? 0xffff : sum);
   }
   if (bfd::state_in(udp + 8) != bfd::State::up) return true;
-  Session* session = pulse.note(ipv4 ? Address::from_ipv4(ip + 16) : Address::from_ipv6(ip + 24), now_ns);
+  Session* session =
+      pulse.note(ipv4 ? Address::from_ipv4(ip + 16) : Address::from_ipv6(ip + 24), bfd::timing_in(udp + 8), now_ns);
   if (session != nullptr) keep_answer<ipv4>(*session, frame.begin, sender, now_ns);
   return true;
 }

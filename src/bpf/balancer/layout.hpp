@@ -18,12 +18,14 @@ struct XdpConstants {
 struct XdpCounts : PacketCounts {
   uint64_t frames = 0;    // That came while the lease held.
   uint64_t headless = 0;  // Frames whose headers were not in their first buffer.
+  uint64_t cramped = 0;   // Frames that had no room in front for the tunnel's headers.
   uint64_t hellos = 0;    // That were answered.
 
   XdpCounts& operator+=(const XdpCounts& other) {
     PacketCounts::operator+=(other);
     frames += other.frames;
     headless += other.headless;
+    cramped += other.cramped;
     hellos += other.hellos;
     return *this;
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "bpf/balancer/exits.hpp"
+#include "packet/balancer/paths/bfd.hpp"
 #include "packet/packet_ring.hpp"
 
 namespace hover {
@@ -12,6 +13,7 @@ struct Session {
 
   Shared<uint64_t> router_head, router_tail;
   Shared<uint64_t> asked_at_ns;
+  Shared<uint32_t> hello_interval_us, multiplier;  // Of the last answer.
 
   // Only XDP fills in the rest, so that it can send its last answer again.
   Shared<uint64_t> sender;  // What marks the router's frames: see sender_of().
@@ -39,14 +41,17 @@ struct Pulse {
 
   Shared<uint64_t> ends_at_ns;  // By CLOCK_MONOTONIC.
   Shared<uint32_t> ready;
-  Shared<uint32_t> host_answers;  // Another program on this host holds the sessions with the routers.
-  Shared<uint32_t> link_mtu;      // The least of the devices that frames leave by. Zero stands for any.
-  Session sessions[16];           // Written by the answerers. Further routers are answered, but not remembered.
+  Shared<uint32_t> host_answers;    // Another program on this host holds the sessions with the routers.
+  Shared<uint32_t> link_mtu;        // The least of the devices that frames leave by. Zero stands for any.
+  Shared<uint32_t> leaves_tunnels;  // To the kernel, which has an IPsec policy for them.
+  Session sessions[16];             // Written by the answerers. Further routers are answered, but not remembered.
   Exits exits;
   DisplacedFrames displaced;
 
-  // Notes that `router` has asked, and returns its session, if there is room. It may come to have two.
-  HOVER_INLINE Session* note(const Address& router, uint64_t now_ns) {
+  [[nodiscard]] bool says_ready(uint64_t now_ns) const { return ready.get() != 0 && now_ns <= ends_at_ns.get(); }
+
+  // Notes that `router` has had this answer, and returns its session, if there is room. It may come to have two.
+  HOVER_INLINE Session* note(const Address& router, bfd::Timing answered, uint64_t now_ns) {
     for (Session& session : sessions) {
       if (session.router() != router) {
         if (session.asked_within(session_lifetime_ns, now_ns)) continue;
@@ -54,6 +59,8 @@ struct Pulse {
         session.router_head.set(router.head);
         session.router_tail.set(router.tail);
       }
+      session.hello_interval_us.set(answered.interval_us);
+      session.multiplier.set(answered.multiplier);
       session.asked_at_ns.set(now_ns);
       return &session;
     }

@@ -236,6 +236,12 @@ HOVER_INLINE bool is_for_a_vlan(const __sk_buff* buffer) {
   return buffer->vlan_present != 0 && buffer->vlan_tci % 4096 != 0;
 }
 
+// The process gives back those that pass the policy. What it and the programs have handled has a tc_index.
+HOVER_INLINE bool is_for_ipsec(const __sk_buff* buffer) {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr && local->leaves_tunnels.get() && buffer->tc_index == 0 && buffer->ifindex != loopback_index;
+}
+
 // Checks the tunnel's headers. Returns TC_ACT_OK for a balancer's datagram.
 HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label& label) {
   if (buffer->tc_index == from_process) take_from_process(buffer);
@@ -244,6 +250,7 @@ HOVER_INLINE int open_tunnel(__sk_buff* buffer, const GateTables& tables, Label&
   const Frame frame = reach(buffer, tunnelled_at);
   const uint8_t* outer = frame.begin + ethernet_size;
   if (outer + outer_size > frame.end || !is_tunnelled(outer, tables.self)) return not_ours;
+  if (is_for_ipsec(buffer)) return not_ours;
   if (outer + outer_size + 1 <= frame.end && outer[outer_size] == control_format) return hover_answer_knock(buffer);
   if (buffer->ifindex == loopback_index) return send_inward(buffer);  // From a balancer on this host.
   // An endpoint's node has looked at the source.

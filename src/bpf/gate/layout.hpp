@@ -28,6 +28,8 @@ struct GateLocal {
   uint32_t fleet_device;      // One that takes the balancers' packets.
   Shared<bool> refuses_ipv4;  // The host is not set up to carry that family, so its SYNs are bounced.
   Shared<bool> refuses_ipv6;
+  Shared<bool> leaves_tunnels;              // To the kernel, which has an IPsec policy for them.
+  Shared<bool> tunnels_by_kernel;           // The same for those that it sends.
   Shared<bool> shares_host;                 // With a balancer.
   Shared<uint32_t> ways_out[way_cells];     // The devices that the programs have sent by, each at its index's low bits.
   Shared<uint32_t> probe_ways[2];           // Those by which the last IPv4 and IPv6 probes' answers would have left.

@@ -98,6 +98,13 @@ std::vector<std::string> labels_of(const std::string& metrics, std::string_view 
   return values;
 }
 
+// Of a balancer's metric that has no label. Zero if it is not there.
+double value_of(const std::string& metrics, std::string_view name) {
+  const std::string start = fmt::format("\nhover_balancer_{} ", name);
+  const size_t at = metrics.find(start);
+  return at == std::string::npos ? 0 : std::strtod(&metrics[at + start.size()], nullptr);
+}
+
 // A session whose BFD never came up stays established. BFD is the balancer's to answer, unless BIRD listens for it.
 void require_bfd(BirdClient& bird, const std::string& session, const std::vector<std::string>& asking) {
   constexpr std::string_view heading = "Neighbor address: ";
@@ -150,6 +157,8 @@ std::string check_announcement(const Services& services, const std::string& metr
   if (!asking.empty() && !std::filesystem::exists(socket_path)) {
     return fmt::format("there is no BIRD, and {} follow the balancer by BFD", fmt::join(asking, ", "));
   }
+  if (value_of(metrics, "routed") != 0 && !std::filesystem::exists(socket_path))
+    return "there is no BIRD, but a router sends to the balancer or follows its state";
   BirdClient bird;
   const std::vector<std::string> sessions = established_sessions(bird);
   if (sessions.empty())
@@ -159,6 +168,16 @@ std::string check_announcement(const Services& services, const std::string& metr
   for (const std::string& session : sessions) require_bfd(bird, session, asking);
   return fmt::format("BIRD announces {} to {}", services.size() == 1 ? "the service" : "every service",
                      fmt::join(sessions, ", "));
+}
+
+std::string advise_on_bfd(const std::string& metrics) {
+  constexpr double quick_s = 1;
+  const double detection_s = value_of(metrics, "bfd_detection_seconds");
+  if (detection_s <= quick_s) return "";
+  return fmt::format(
+      "a router would take {:g} s to notice this host's crash, and clients would wait about twice that. Shorten its "
+      "interval, to 300 ms or less if it can",
+      detection_s);
 }
 
 std::string check_unused_addresses(const Services& services) {

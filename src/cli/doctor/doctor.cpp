@@ -84,8 +84,11 @@ class Doctor {
                     [&] { return check_announcement(*services_, scrape(patient_.address).value_or("")); });
       findings_.add("unused addresses", [&] { return check_unused_addresses(*services_); });
     }
-    if (patient_.role == "balancer")
-      findings_.add("paths to backends", [&] { return check_paths(scrape(patient_.address).value_or("")); });
+    if (patient_.role == "balancer") {
+      const std::string metrics = scrape(patient_.address).value_or("");
+      findings_.add("paths to backends", [&] { return check_paths(metrics); });
+      findings_.warn("BFD", advise_on_bfd(metrics));
+    }
     check("process", &Doctor::process);
     check("other nodes", &Doctor::reach);
     if (keys_ && !scrapes_.empty()) check("other nodes' keys", &Doctor::shared_keys);
@@ -412,6 +415,10 @@ bool Findings::add(std::string_view subject, const std::function<std::string()>&
     ++faults_;
     return false;
   }
+}
+
+void Findings::warn(std::string_view subject, std::string_view advice) {
+  if (!advice.empty()) text_ += fmt::format("WARN   {}: {}\n", subject, advice);
 }
 
 Findings examine(Patient patient) { return Doctor(std::move(patient)).examine(); }

@@ -19,6 +19,8 @@ class Findings {
  public:
   // `check` returns what it found, or throws an Error that says what is wrong and how to fix it.
   bool add(std::string_view subject, const std::function<std::string()>& check);
+  // For what works, but not as well as the manual says. Nothing is noted if `advice` is empty.
+  void warn(std::string_view subject, std::string_view advice);
 
   [[nodiscard]] const std::string& text() const { return text_; }
   [[nodiscard]] unsigned faults() const { return faults_; }

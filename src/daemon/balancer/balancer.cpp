@@ -76,7 +76,8 @@ class TableBuilder {
 // A graceful stop: once it has withdrawn, a balancer stays until the routers have stopped sending.
 class Departure {
  public:
-  explicit Departure(Instant time) : quiet_at_(time + 3 * quiet_time), last_moment_(time + 5s) {}
+  // The slowest router hears of it at `heard_at`.
+  explicit Departure(Instant heard_at) : quiet_at_(heard_at + 3 * quiet_time), last_moment_(heard_at + 5s) {}
 
   [[nodiscard]] bool over(uint64_t forwarded, Instant time) {
     if (std::exchange(forwarded_, forwarded) != forwarded) quiet_at_ = std::max(quiet_at_, time + quiet_time);
@@ -102,7 +103,8 @@ class BalancerDaemon {
                   {.address = options.address, .seed = random_seed(), .secret_seed = random_seed()}, forwarding_.view(),
                   read_stored_set(set_path_, keys), now()),
         lanes_(open_lanes(options.address, control_port)),
-        metrics_("balancer", options.address, keys),
+        metrics_("balancer", options.address, keys,
+                 [this](bool is_routers) { return forwarding_.answer_ready(is_routers); }),
         crew_(
             options.address, lanes_.front().fd(), options.threads, [this] { forwarding_.show_progress(); },
             [this] { mind_urgent_work(); }) {
@@ -186,7 +188,7 @@ class BalancerDaemon {
   void take_signal() {
     if (!handle_signal(signals_, options_, balancer_, metrics_) || departure_) return;
     balancer_.withdraw(now());
-    departure_.emplace(now());
+    departure_.emplace(now() + forwarding_.routers_pace().interval);
   }
 
   void tick(Instant time) {
@@ -211,6 +213,8 @@ class BalancerDaemon {
     metrics_.answer([&](Metrics& metrics) {
       describe(metrics, balancer_.stats());
       describe(metrics, balancer_.paths());
+      metrics.gauge("stalling_backends", "Backends whose hosts keep stalling, as when they are short of CPU.",
+                    static_cast<double>(balancer_.health().unsteady()));
       describe(metrics, meter_);
       describe(metrics, balancer_.router_link(), time);
       forwarding_.describe(metrics);

@@ -26,6 +26,8 @@ struct Losses {
   uint16_t members = 0;
   uint8_t loss_percent = 0;  // Of the packets for the gates that it does reach.
   bool is_sampled = false;   // That figure is measured on a sample, so it is noisy. Otherwise it stands for a fault.
+  // If it would leave only to peers that have room, how many more packets a second each would get. Otherwise zero.
+  uint32_t packets_per_peer = 0;
 
   [[nodiscard]] bool any() const { return !gates.empty() || loss_percent != 0; }
   [[nodiscard]] double delivered() const { return delivered_with(gates.size() + more_gates, loss_percent); }
@@ -52,6 +54,7 @@ struct Losses {
     field(4, self.members);
     field(5, self.loss_percent);
     field(6, self.is_sampled);
+    field(140, self.packets_per_peer);
   }
 };
 
@@ -69,6 +72,12 @@ struct Fitness {
   uint16_t more_unproven = 0;    // How many did not fit.
   uint8_t loss_beside_more = 0;  // Then this stands for `loss_percent`, with which 0.6.0 would take the list for whole.
   bool has_room = false;         // It gets so few packets that any host could carry them.
+  // How many more its link would carry. Zero while that loses packets, and none if it has not lately lost any.
+  std::optional<uint32_t> spare_packets_per_s;
+
+  [[nodiscard]] bool can_take(uint32_t packets_per_s) const {
+    return spare_packets_per_s.value_or(packets_per_s) >= packets_per_s;
+  }
 
   // Cuts `unproven` to what a message holds. Call it last.
   void cut_to_fit() {
@@ -85,6 +94,7 @@ struct Fitness {
   [[nodiscard]] bool does_better_than(const Losses& other) const {
     const std::optional<uint8_t> measured = more_unproven != 0 ? loss_beside_more : loss_percent;
     if (router == RouterSign::none || (!is_sound && !measured) || version < other.members_since) return false;
+    if (!can_take(other.packets_per_peer)) return false;
     // A sound balancer that does not measure its loss may lose as much as the other.
     const uint8_t percent = measured.value_or(other.is_sampled ? other.loss_percent : 0);
     const size_t lost = unproven.size() + more_unproven;
@@ -110,6 +120,7 @@ struct Fitness {
     field(8, self.more_unproven);
     field(9, self.loss_beside_more);
     field(10, self.has_room);
+    field(140, self.spare_packets_per_s);
   }
 };
 

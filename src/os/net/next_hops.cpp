@@ -33,21 +33,39 @@ std::vector<Hop> hops_in(const nlmsghdr& answer, Ipv4 destination) {
   return hops;
 }
 
+// `describe` adds to the request.
+std::vector<Hop> ask_for_hops(Netlink& netlink, Ipv4 destination, Ipv4 source, unsigned flags, auto describe) {
+  const rtmsg header{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags};
+  nlmsghdr* request = netlink.begin(RTM_GETROUTE, NLM_F_ACK, header);
+  mnl_attr_put_u32(request, RTA_DST, htonl(destination.value));
+  mnl_attr_put_u32(request, RTA_SRC, htonl(source.value));
+  describe(request);
+  std::vector<Hop> hops;
+  const int error = netlink.finish([&](const nlmsghdr& answer) { hops = hops_in(answer, destination); });
+  if (is_shortage(error)) fail("ask for a route", error);
+  return hops;
+}
+
 }  // namespace
+
+std::vector<Hop> listed_hops(Netlink& netlink, Ipv4 destination, Ipv4 source) {
+  return ask_for_hops(netlink, destination, source, RTM_F_FIB_MATCH, [](nlmsghdr* /*request*/) {});
+}
 
 // The route's entry has all of its hops, unless it only names a group of them. One is then better than none.
 std::vector<Hop> hops_to(Netlink& netlink, Ipv4 destination, Ipv4 source) {
-  std::vector<Hop> hops;
-  for (const unsigned flags : {unsigned{RTM_F_FIB_MATCH}, 0U}) {
-    const rtmsg header{.rtm_family = AF_INET, .rtm_dst_len = 32, .rtm_src_len = 32, .rtm_flags = flags};
-    nlmsghdr* request = netlink.begin(RTM_GETROUTE, NLM_F_ACK, header);
-    mnl_attr_put_u32(request, RTA_DST, htonl(destination.value));
-    mnl_attr_put_u32(request, RTA_SRC, htonl(source.value));
-    const int error = netlink.finish([&](const nlmsghdr& answer) { hops = hops_in(answer, destination); });
-    if (is_shortage(error)) fail("ask for a route", error);
-    if (!hops.empty()) break;
-  }
-  return hops;
+  const std::vector<Hop> hops = listed_hops(netlink, destination, source);
+  return !hops.empty() ? hops : ask_for_hops(netlink, destination, source, 0, [](nlmsghdr* /*request*/) {});
+}
+
+std::optional<Hop> hop_for_datagram(Netlink& netlink, Ipv4 destination, uint16_t to_port, Ipv4 source,
+                                    uint16_t from_port) {
+  const std::vector<Hop> hops = ask_for_hops(netlink, destination, source, 0, [&](nlmsghdr* request) {
+    mnl_attr_put_u8(request, RTA_IP_PROTO, IPPROTO_UDP);
+    mnl_attr_put_u16(request, RTA_SPORT, htons(from_port));
+    mnl_attr_put_u16(request, RTA_DPORT, htons(to_port));
+  });
+  return hops.empty() ? std::nullopt : std::optional(hops.front());
 }
 
 std::vector<Neighbour> list_neighbours() {

@@ -16,6 +16,8 @@ namespace {
 // It takes the kernel's network lock, which others can hold for seconds. The old tables cost some SYNs a second try.
 constexpr Duration longest_takeover = 500ms;
 
+constexpr Duration longest_check_interval = 6s;  // Of a router that follows /ready.
+
 std::optional<XdpEngine> load_xdp(const NodeOptions& options, const TableLayout& layout) {
   if (options.interface == no_interface) return std::nullopt;
   try {
@@ -45,7 +47,8 @@ Forwarding::Forwarding(const NodeOptions& options, ReferralQueue& referrals)
       xdp_(load_xdp(options, layout_)),
       tables_(xdp_ ? xdp_->map_tables() : Mapping(layout_.size())),
       pulse_(xdp_ ? xdp_->map_pulse() : Mapping(sizeof(Pulse))),
-      attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt) {
+      attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt),
+      floating_(options.fleet.routers.empty() ? FloatingAddresses::load() : std::nullopt) {
   drop_capability(CAP_SYS_ADMIN);
 }
 
@@ -61,7 +64,7 @@ void Forwarding::start() {
   control_thread_.watch_this_thread();
   hellos_.emplace(pulse(), tables, pointer_to(beacon_), [this] { renew_pulse(); });
   host_repair_.emplace(HostRepair::Parts{options_, pulse(), attachment_, *hellos_, pointer_to(xdp_), pointer_to(plain_),
-                                         pointer_to(beacon_), tables},
+                                         pointer_to(floating_), pointer_to(beacon_), tables},
                        tables.service);
   tend(false, false);
 }
@@ -71,7 +74,7 @@ void Forwarding::tend(bool is_fit, bool ready) {
   const bool takes_over = is_fit && has_blocks();
   if (takes_over) waits_until_ = std::min(waits_until_, now() + longest_takeover);
   Tables& tables = view().tables();
-  renew_lease(tables);
+  renew_lease(tables, routers_pace().detection);
   const HostRepair::Report before = std::exchange(report_, host_repair_->exchange(tables.service, takes_over));
   if (fault().text != before.fault.text && !fault().text.empty())
     spdlog::warn("this host loses packets: {}", fault().text);
@@ -92,7 +95,7 @@ void Forwarding::renew_pulse() {
   const uint64_t ends_at_ns = at_work_ns + uint64_t{Pulse::lifetime_us} * 1000;
   const uint64_t before_ns = pulse().ends_at_ns.get();
   if (ends_at_ns < before_ns + least_gain_ns || !pulse().ends_at_ns.replace(before_ns, ends_at_ns)) return;
-  renew_lease(view().tables());
+  renew_lease(view().tables(), routers_pace().detection);
   if (before_ns != 0 && before_ns < monotonic_ns() && pulse().ready.get() != 0) ++stalls_;
 }
 
@@ -106,28 +109,33 @@ void Forwarding::describe(Metrics& metrics) const {
   for (const Address& router : bfd_routers()) {
     metrics.gauge("bfd_session", "A router whose BFD session with it is up.", 1, {{"router", to_string(router)}});
   }
+  metrics.gauge("bfd_detection_seconds", "How long its slowest router would take to notice a crash, or else 0.",
+                routers_pace().detection / 1.0s);
 }
 
 std::vector<Address> Forwarding::bfd_routers() const {
-  const uint64_t now_ns = monotonic_ns();
   std::vector<Address> routers;
   for (const Session& session : pulse().sessions) {
-    if (session.asked_within(3s / 1ns, now_ns) && std::ranges::count(routers, session.router()) == 0)
-      routers.push_back(session.router());
+    if (is_up(session, 3s) && std::ranges::count(routers, session.router()) == 0) routers.push_back(session.router());
   }
   return routers;
 }
 
+bool Forwarding::answer_ready(bool is_routers) {
+  if (is_routers) asked_by_router_at_ = now();
+  return pulse().says_ready(monotonic_ns());
+}
+
 std::string_view Forwarding::engine_name() const {
   if (report_.in_xdp() == 0) return "threads";
-  return report_.in_xdp() == report_.uplinks.size() ? "xdp" : "xdp+threads";
+  return report_.in_xdp() == report_.uplinks.size() && !report_.is_under_ipsec ? "xdp" : "xdp+threads";
 }
 
 // Where routers send plain IP, each kind of session can be up while the lack of the other keeps their packets away.
 bool Forwarding::has_session() const {
-  const uint64_t now_ns = monotonic_ns();
-  const auto is_up = [&](const Session& one) { return one.asked_within(RouterLink::sign_lifetime / 1ns, now_ns); };
-  return std::ranges::any_of(pulse().sessions, is_up) && (report_.speaks_bgp || !plain_);
+  const auto has_hellos = [](const Session& one) { return is_up(one, RouterLink::sign_lifetime - 100ms); };
+  if (std::ranges::any_of(pulse().sessions, has_hellos) && (report_.speaks_bgp || !plain_)) return true;
+  return now() < asked_by_router_at_.load() + longest_check_interval;
 }
 
 PacketCounts Forwarding::counts() {

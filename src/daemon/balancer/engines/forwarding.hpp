@@ -3,12 +3,13 @@
 #include "daemon/balancer/engines/socket_engine.hpp"
 #include "daemon/balancer/host/host_repair.hpp"
 #include "daemon/balancer/routers/hello_thread.hpp"
+#include "daemon/balancer/routers/router_pace.hpp"
 #include "daemon/metrics.hpp"
 
 namespace hover {
 
 // A balancer's forwarding path: the tables, the engines that read them, and what the routers hear of it.
-// All of its functions but show_progress() are for the control thread.
+// All of its functions but show_progress() and answer_ready() are for the control thread.
 class Forwarding {
  public:
   // Make it before any thread: it gives up CAP_SYS_ADMIN. Throws Error.
@@ -38,6 +39,10 @@ class Forwarding {
   // than their patience, so call it after each small piece of that thread's work.
   void show_progress();
 
+  // Says what BFD would. If a router or keepalived asks, that counts as a session, so peers may leave to this balancer.
+  [[nodiscard]] bool answer_ready(bool is_routers);
+  [[nodiscard]] RouterPace routers_pace() const { return slowest_routers(pulse()); }
+
   [[nodiscard]] const HostFault& fault() const { return report_.fault; }
 
   [[nodiscard]] std::string_view engine_name() const;
@@ -62,6 +67,8 @@ class Forwarding {
   Mapping tables_;
   Mapping pulse_;
   Attachment attachment_;
+  std::optional<FloatingAddresses> floating_;
+  std::atomic<Instant> asked_by_router_at_ = Instant::min();
   VitalSign control_thread_;
   std::atomic<uint64_t> stalls_ = 0;
   std::optional<ServiceDevice> plain_;

@@ -9,8 +9,8 @@
 namespace hover {
 namespace {
 
-// Outlasts a restart, and the slowest router's notice that the hellos have stopped.
-constexpr Duration lease = 5s;
+constexpr Duration least_lease = 5s;  // Outlasts a restart.
+constexpr Duration time_to_reroute = 1s;
 constexpr size_t max_tables_size = 512 << 20;  // The verifier's limit on a variable offset.
 constexpr size_t ranges_size = SourceRanges::max_words * sizeof(uint64_t);
 
@@ -50,6 +50,9 @@ void XdpEngine::set_ranges(std::span<const uint64_t> words) const {
   fill_slot(object_.map_fd("ranges_map"), map);
 }
 
-void renew_lease(Tables& tables) { tables.lease_ns.set(monotonic_ns() + lease / 1ns); }
+void renew_lease(Tables& tables, Duration routers_detection) {
+  const Duration lease = std::max(least_lease, Pulse::lifetime_us * 1us + routers_detection + time_to_reroute);
+  tables.lease_ns.set(monotonic_ns() + lease / 1ns);
+}
 
 }  // namespace hover

@@ -27,6 +27,7 @@ class XdpEngine {
 };
 
 // The program stands aside, and passes every frame up, until this is called and from 5 s after the last call.
-void renew_lease(Tables& tables);
+// That is longer if the routers would not have given it up by then.
+void renew_lease(Tables& tables, Duration routers_detection = {});
 
 }  // namespace hover

@@ -144,7 +144,12 @@ void Attachment::check_work(Card& card, const Look& look) const {
     throw Error("{}", unpolled_link);
   const uint64_t sent = before.forwarded + before.hellos - card.checked.forwarded - card.checked.hellos;
   const uint64_t headless = before.headless - card.checked.headless;
-  if (sent + headless < enough_to_judge) return;
+  const uint64_t cramped = before.cramped - card.checked.cramped;
+  if (sent + headless + cramped < enough_to_judge) return;
+  // A router's tunnel leaves some room, and a hello needs none.
+  if (cards_.size() == 1 && cramped >= enough_to_judge && cramped > before.forwarded - card.checked.forwarded)
+    throw Error(
+        "the driver leaves no room in front of a frame for the tunnel's headers. Turn off `legacy-rx`, if it has that");
   // With a jumbo MTU, mlx5 can put whole frames into the later buffers.
   if (card.link.mtu > largest_whole_frame && 2 * headless > before.frames - card.checked.frames) {
     throw Error("the driver keeps packets' headers out of XDP's reach. Lower the device's MTU to {}",

@@ -1,11 +1,15 @@
 #include "daemon/balancer/host/exit_finder.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <bitset>
 #include <set>
 
 #include "daemon/balancer/host/uplinks.hpp"
 #include "daemon/balancer/monotonic.hpp"
 #include "daemon/host_names.hpp"
+#include "os/net/ipsec.hpp"
 #include "os/net/traffic_control.hpp"
 #include "os/net/xdp.hpp"
 
@@ -14,7 +18,7 @@ namespace hover {
 // What one round learns of the host. It asks the kernel each question once.
 class ExitFinder::Survey {
  public:
-  explicit Survey(std::span<const Link> all) : links(all) {
+  Survey(std::span<const Link> all, Ipv4 self) : links(all), ipsec(IpsecPolicies::read(self, data_port)) {
     for (const Neighbour& neighbour : list_neighbours())
       neighbours_.emplace(key_of({neighbour.device, neighbour.address}), neighbour);
   }
@@ -41,6 +45,9 @@ class ExitFinder::Survey {
   }
 
   std::span<const Link> links;
+  IpsecPolicies ipsec;
+  std::bitset<Exits::max_gateways> gateways_written;
+  std::set<uint64_t> exits_written;
   mutable Netlink netlink{NETLINK_ROUTE};
   uint32_t least_mtu = UINT32_MAX;  // Of the devices that the Exits use.
 
@@ -54,20 +61,45 @@ class ExitFinder::Survey {
 };
 
 void ExitFinder::follow(std::span<const Link> cards, std::span<const Link> links) {
-  Survey survey(links);
+  Survey survey(links, tables_.self);
+  const bool leaves_tunnels = survey.ipsec.covers_received_from(tables_.trusted);
+  pulse_.leaves_tunnels.set(leaves_tunnels ? 1 : 0);
   read_routes(survey.netlink);
+  const auto is_covered = [&](const auto& way) { return survey.ipsec.covers_sent_to(way.first); };
+  const bool was_under_ipsec = std::exchange(is_under_ipsec_, leaves_tunnels || std::ranges::any_of(ways_, is_covered));
+  if (is_under_ipsec_ && !was_under_ipsec) spdlog::info("threads carry the tunnels that an IPsec policy covers");
   write_cards(survey, cards);
   write_next_hops(survey, cards);
   pulse_.link_mtu.set(survey.least_mtu);
 }
 
+ExitFinder::Way ExitFinder::find_way(Netlink& netlink, Ipv4 next_hop, std::vector<Hop> listed) const {
+  if (listed.size() == 1) return {listed, {listed.front()}};
+  Way way{std::move(listed)};
+  for (uint32_t path = 0; path < path_count; ++path)
+    way.by_path.push_back(hop_for_datagram(netlink, next_hop, data_port, tables_.self, first_path_port + path));
+  if (std::ranges::count(way.by_path, way.by_path.front()) == path_count) way.by_path.resize(1);
+  return way;
+}
+
 void ExitFinder::read_routes(Netlink& netlink) {
-  auto known = std::exchange(routes_, {});
-  if (changes_.changed()) known.clear();
+  auto known = std::exchange(ways_, {});
+  const bool has_changed = changes_.changed();
   for (uint32_t id = 0; id < max_backends; ++id) {
     const Ipv4 next_hop = tables_.route(backend_id(id)).next_hop;
-    if (!next_hop || routes_.contains(next_hop) || routes_.insert(known.extract(next_hop)).inserted) continue;
-    routes_.emplace(next_hop, hops_to(netlink, next_hop, tables_.self));
+    if (!next_hop || ways_.contains(next_hop)) continue;
+    const auto [place, was_known, unused] = ways_.insert(known.extract(next_hop));
+    if (was_known && !has_changed) continue;
+    std::vector<Hop> listed = listed_hops(netlink, next_hop, tables_.self);
+    if (!was_known || listed.empty() || listed != place->second.listed)
+      ways_[next_hop] = find_way(netlink, next_hop, std::move(listed));
+  }
+  // The kernel gives no notice of a change to its hash, so each way is found again in its turn.
+  constexpr size_t ways_per_round = 16;
+  for (size_t left = std::min(ways_per_round, ways_.size()); left != 0; --left) {
+    const auto next = ways_.upper_bound(last_rehashed_);
+    auto& [next_hop, way] = next != ways_.end() ? *next : *ways_.begin();
+    way = find_way(netlink, last_rehashed_ = next_hop, std::move(way.listed));
   }
 }
 
@@ -103,55 +135,82 @@ void ExitFinder::write_cards(const Survey& survey, std::span<const Link> cards) 
 
 void ExitFinder::write_next_hops(Survey& survey, std::span<const Link> cards) {
   Exits& exits = pulse_.exits;
-  std::set<uint64_t> chosen;
-  bool all_are_routed = true;
-  for (const auto& [address, hops] : routes_) {
+  bool all_are_routed = !survey.ipsec.covers_any_sent();
+  for (const auto& [address, way] : ways_) {
     Exits::NextHop* place = exits.find(address, address);
     if (place == nullptr) {
       place = exits.find(address, {});
-      if (place != nullptr) written_.push_back(address);
+      if (place == nullptr) {
+        all_are_routed = false;
+        continue;
+      }
+      written_.push_back(address);
     }
-    for (size_t card = 0; card < cards.size(); ++card) {
-      const Exit way = choose(survey, cards[card], address, hops);
-      chosen.insert(way.word);
-      if (place != nullptr) place->from_card[card].set(way.word);
+    const bool is_clear = !survey.ipsec.covers_sent_to(address);
+    const bool has_one_hop = way.by_path.size() == 1;
+    uint64_t choices = 0;
+    for (uint32_t path = 0; path < path_count && is_clear && !has_one_hop; ++path) {
+      if (const std::optional<Hop>& hop = way.by_path[path])
+        choices |= place_gateway(survey, cards, address, *hop) << 4 * path;
     }
-    if (place != nullptr) place->address.set(address.value);
-    for (const Hop& hop : hops) all_are_routed &= hop.neighbour && hop.neighbour != Address::of(address);
+    // A path finds an Exit all through a change.
+    if (choices != 0) place->choices.set(choices);
+    write(survey, cards, address, is_clear && has_one_hop ? way.by_path.front() : std::nullopt, place->only);
+    place->choices.set(choices);
+    place->address.set(address.value);
+    for (const std::optional<Hop>& hop : way.by_path)
+      all_are_routed &= hop && hop->neighbour && hop->neighbour != Address::of(address);
   }
   // A next hop that comes before the next round takes this way too, so it must lead to a router.
-  exits.only_exit.set(all_are_routed && cards.size() == 1 && chosen.size() == 1 ? *chosen.begin() : 0);
+  const bool has_one_exit = all_are_routed && cards.size() == 1 && survey.exits_written.size() == 1;
+  exits.only_exit.set(has_one_exit ? *survey.exits_written.begin() : 0);
 
   // A place is freed last, so that it is not given out again while the program may be reading it.
   std::erase_if(written_, [&](Ipv4 address) {
-    if (routes_.contains(address)) return false;
+    if (ways_.contains(address)) return false;
     if (Exits::NextHop* place = exits.find(address, address)) place->address.set(0);
     return true;
   });
+  for (size_t place = 0; place < gateways_.size(); ++place) {
+    if (!survey.gateways_written[place]) gateways_.at(place).reset();
+  }
 }
 
-Exit ExitFinder::choose(Survey& survey, const Link& card, Ipv4 next_hop, std::span<const Hop> hops) {
-  std::vector<Exit> by_this_card;
-  std::vector<Exit> by_others;
-  for (const Hop& hop : hops) {
-    if (!hop.neighbour) {
-      const bool has_gate = attached_filter({card.index, Side::ingress, gate_filter_priority}) != 0;
-      return has_gate && !survey.has_vlans(card) ? Exit::to(card.mac, Exit::own_gate) : Exit{};
-    }
-    const Link* its_card = card_under(hop.device, survey.links);
-    if (its_card == nullptr || !its_card->is_ethernet) continue;
-    const bool is_this_card = its_card->index == card.index;
-    if (!is_this_card && !survey.takes_redirects(its_card->index)) continue;
-    if (hop.neighbour != Address::of(next_hop)) survey.keep_fresh(hop);
-    const Link& device = *find_link(survey.links, hop.device);
-    const Neighbour* neighbour = survey.neighbour_at(hop);
-    const std::optional<uint32_t> outlet = outlet_for(device, *its_card, card);
-    if (neighbour == nullptr || !outlet) continue;
-    survey.least_mtu = std::min(survey.least_mtu, device.mtu);
-    (is_this_card ? by_this_card : by_others).push_back(Exit::to(neighbour->mac, *outlet));
+uint64_t ExitFinder::place_gateway(Survey& survey, std::span<const Link> cards, Ipv4 next_hop, const Hop& hop) {
+  auto* found = std::find(gateways_.begin() + 1, gateways_.end(), hop);
+  if (found == gateways_.end()) found = std::find(gateways_.begin() + 1, gateways_.end(), std::nullopt);
+  if (found == gateways_.end()) return 0;
+  *found = hop;
+  const size_t place = found - gateways_.begin();
+  if (!survey.gateways_written[place]) write(survey, cards, next_hop, hop, pulse_.exits.gateways[place]);
+  survey.gateways_written[place] = true;
+  return place;
+}
+
+void ExitFinder::write(Survey& survey, std::span<const Link> cards, Ipv4 next_hop, const std::optional<Hop>& hop,
+                       Exits::Neighbour& neighbour) {
+  for (size_t card = 0; card < cards.size(); ++card) {
+    const Exit way = hop ? exit_by(survey, cards[card], next_hop, *hop) : Exit{};
+    survey.exits_written.insert(way.word);
+    neighbour.from_card[card].set(way.word);
   }
-  const std::vector<Exit>& best = by_this_card.empty() ? by_others : by_this_card;
-  return best.empty() ? Exit{} : best[next_hop.value % best.size()];
+}
+
+Exit ExitFinder::exit_by(Survey& survey, const Link& card, Ipv4 next_hop, const Hop& hop) {
+  if (!hop.neighbour) {
+    const bool has_gate = attached_filter({card.index, Side::ingress, gate_filter_priority}) != 0;
+    return has_gate && !survey.has_vlans(card) ? Exit::to(card.mac, Exit::own_gate) : Exit{};
+  }
+  const Link* its_card = card_under(hop.device, survey.links);
+  if (its_card == nullptr || !its_card->is_ethernet) return {};
+  if (its_card->index != card.index && !survey.takes_redirects(its_card->index)) return {};
+  if (hop.neighbour != Address::of(next_hop)) survey.keep_fresh(hop);
+  const Link& device = *find_link(survey.links, hop.device);
+  const Neighbour* neighbour = survey.neighbour_at(hop);
+  const std::optional<uint32_t> outlet = outlet_for(device, *its_card, card);
+  if (neighbour == nullptr || !outlet) return {};
+  survey.least_mtu = std::min(survey.least_mtu, device.mtu);
+  return Exit::to(neighbour->mac, *outlet);
 }
 
 // An outlet never changes once it is written. Nothing if there is no room for another.

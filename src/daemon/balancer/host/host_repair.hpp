@@ -6,10 +6,12 @@
 #include "daemon/balancer/engines/xdp_engine.hpp"
 #include "daemon/balancer/host/attachment.hpp"
 #include "daemon/balancer/host/exit_finder.hpp"
+#include "daemon/balancer/host/floating_addresses.hpp"
 #include "daemon/balancer/host/intermission.hpp"
 #include "daemon/balancer/host/plain_ip.hpp"
 #include "daemon/balancer/routers/bgp_watch.hpp"
 #include "daemon/balancer/routers/hello_thread.hpp"
+#include "daemon/balancer/routers/ready_device.hpp"
 
 namespace hover {
 
@@ -25,6 +27,7 @@ class HostRepair {
     HelloThread& hellos;
     const XdpEngine* xdp;
     ServiceDevice* service_device;
+    FloatingAddresses* floating;
     const Beacon* beacon;
     const Tables& tables;
   };
@@ -34,6 +37,7 @@ class HostRepair {
     HostFault fault;          // What it could not mend, if anything.
     bool speaks_bgp = false;  // Its host has a session.
     bool has_predecessor = false;
+    bool is_under_ipsec = false;  // As in ExitFinder.
 
     [[nodiscard]] size_t in_xdp() const { return std::ranges::count(uplinks, true, &Attachment::Uplink::in_xdp); }
   };
@@ -48,6 +52,7 @@ class HostRepair {
   void run(const std::stop_token& stop);
   [[nodiscard]] Report make_round(const Service& service, bool ready, const Report& last);
   [[nodiscard]] HostFault look_over(const Service& service, bool ready);
+  [[nodiscard]] HostFault tend_plain_ip(const Service& service, std::span<const Link> entrances);
   void tend_xdp(std::span<const Link> uplinks, std::span<const Link> links, bool ready);
 
   Parts parts_;
@@ -55,7 +60,8 @@ class HostRepair {
   Intermission intermission_;
   bool is_set_up_ = false;
   Instant take_over_by_;
-  std::unique_ptr<BgpWatch> bgp_;  // Null unless the routers send plain IP.
+  std::unique_ptr<BgpWatch> bgp_;  // These two are null unless the routers send plain IP.
+  std::unique_ptr<ReadyDevice> ready_device_;
   std::mutex mutex_;
   std::condition_variable_any became_ready_;
   Service service_;

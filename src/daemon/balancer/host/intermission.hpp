@@ -17,15 +17,17 @@ class Intermission {
   // Balancers that asked together, and so were all refused, next ask `stagger` apart.
   explicit Intermission(Duration stagger) : rest_(10s + stagger) {}
 
-  void note_announced(bool announced, Instant now) {
-    if (announced) quiet_at_ = now + routers_notice;
+  // A router hears of a withdrawal in the answer to its next hello.
+  void note_announced(bool announced, Duration hello_interval, Instant now) {
+    hello_interval_ = std::max(hello_interval, announced ? Duration{} : hello_interval_);
+    if (announced) quiet_at_ = now + hello_interval + routers_notice;
   }
 
   void note_wanted(bool wanted, Instant now) {
     if (!wanted) {
       asks_until_.reset();
     } else if (!asks_until_ && now >= ask_at_) {
-      asks_until_ = now + longest_plea;
+      asks_until_ = now + longest_plea + hello_interval_;
     } else if (asks_until_ && now >= *asks_until_) {
       asks_until_.reset();
       ask_at_ = now + rest_;
@@ -38,6 +40,7 @@ class Intermission {
 
  private:
   Duration rest_;
+  Duration hello_interval_{};
   Instant quiet_at_;
   Instant ask_at_;
   std::optional<Instant> asks_until_;

@@ -36,10 +36,12 @@ bool is_captured(const Address& address) {
   return route_to_address(address).value_or(RouteFacts{}).device == service_device;
 }
 
-// A gate makes the address the host's own. Its filter then brings the packets here, past the routes and the firewall.
+// A gate or keepalived may make the address the host's own. A filter then brings the packets here, past the routes and
+// the firewall.
 bool is_diverted(const Address& address, std::span<const Link> entrances) {
   const auto has_filter = [](const Link& link) {
-    return attached_filter({link.index, Side::ingress, divert_filter_priority}) != 0;
+    return attached_filter({link.index, Side::ingress, divert_filter_priority}) != 0 ||
+           attached_filter({link.index, Side::ingress, floating_filter_priority}) != 0;
   };
   return route_to_address(address).value_or(RouteFacts{}).local && std::ranges::all_of(entrances, has_filter);
 }
@@ -120,6 +122,17 @@ HostFault ServiceDevice::tend(const Service& service, std::span<const Link> entr
 void ServiceDevice::set_services(const SharedServices& services) {
   const std::scoped_lock lock(services_mutex_);
   services_ = services;
+}
+
+std::vector<Address> ServiceDevice::addresses() {
+  const std::scoped_lock lock(services_mutex_);
+  std::vector<Address> all;
+  for (const ServiceEntry& service : services_ ? std::span(*services_) : std::span<const ServiceEntry>()) {
+    for (const Address& address : {service.ipv4, service.ipv6}) {
+      if (address) all.push_back(address);
+    }
+  }
+  return all;
 }
 
 size_t ServiceDevice::follow_services() {

@@ -38,6 +38,9 @@ class ServiceDevice {
   // tend() also routes these services' addresses here. Any thread may call it.
   void set_services(const SharedServices& services);
 
+  // Of those services. One that several have comes as often.
+  [[nodiscard]] std::vector<Address> addresses();
+
   // The packet threads show it each packet that they read. Returns whether that is a probe, or was drawn by one.
   [[nodiscard]] bool takes(ByteView packet);
 

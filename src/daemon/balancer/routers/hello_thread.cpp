@@ -73,7 +73,8 @@ void HelloThread::answer(Listener& listener) const {
     if (!from_a_router || !ready || hello.bytes.size() != bfd::control_size) continue;
     if (!bfd::answer(hello.bytes.data(), *ready)) continue;
     listener.answer();
-    if (bfd::state_in(hello.bytes.data()) == bfd::State::up) pulse_.note(hello.source, monotonic_ns());
+    if (bfd::state_in(hello.bytes.data()) == bfd::State::up)
+      pulse_.note(hello.source, bfd::timing_in(hello.bytes.data()), monotonic_ns());
   }
 }
 

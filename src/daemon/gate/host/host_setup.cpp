@@ -10,6 +10,7 @@
 #include "daemon/host_names.hpp"
 #include "gate/placement/held_addresses.hpp"
 #include "os/net/host_facts.hpp"
+#include "os/net/ipsec.hpp"
 #include "os/wait.hpp"
 #include "packet/tunnel.hpp"
 
@@ -117,6 +118,9 @@ HostSetup::Plan HostSetup::plan() const {
 HostSetup::Outcome HostSetup::mend(const Plan& plan) {
   const absl::Cleanup note = [this] { has_mended_ = true; };
   try {
+    const IpsecPolicies ipsec = IpsecPolicies::read(options_.address, data_port);
+    programs_.local().leaves_tunnels.set(ipsec.covers_received_from(programs_.view().tables->balancers));
+    programs_.local().tunnels_by_kernel.set(ipsec.covers_sent_to(programs_.view().tables->balancers));
     const bool misses_replies = take_stray_replies();
     has_missed_replies_ = has_missed_replies_ || misses_replies;
     if (plan == plan_ && outcome_.fault.empty()) ufw_.keep(plan.addresses, now());

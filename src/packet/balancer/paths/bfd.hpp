@@ -38,6 +38,23 @@ HOVER_INLINE uint32_t larger(uint32_t one, uint32_t other) { return one > other 
 
 HOVER_INLINE State state_in(const uint8_t* at) { return static_cast<State>(at[1] >> 6); }
 
+// The other end gives the session up after `multiplier` intervals without a packet.
+struct Timing {
+  uint32_t interval_us;
+  uint32_t multiplier;
+};
+HOVER_INLINE Timing timing_in(const uint8_t* at) { return {load32(at + 12), at[2]}; }
+
+// A client that speaks as its balancer dies tries again after about 3 s and 6.5 s, and then not until 13 s.
+inline constexpr uint32_t longest_detection_us = 3'000'000;
+
+// The router goes by our multiplier, not by its own (RFC 5880, 6.8.4). So a slow one gets a smaller one, though never
+// so small that one lost packet would end the session.
+HOVER_INLINE uint8_t multiplier_for(const Timing& routers) {
+  const uint32_t most = detail::larger(longest_detection_us / detail::larger(routers.interval_us, 1), 2);
+  return routers.multiplier < most ? routers.multiplier : most;
+}
+
 // Reads control_size bytes. Returns false for what section 6.8.6 of RFC 5880 discards.
 [[nodiscard]] HOVER_INLINE bool read(const uint8_t* at, Control& control) {
   using namespace detail;
@@ -70,8 +87,8 @@ HOVER_INLINE State state_after(State theirs, bool ready) {
 // Turns the hello of control_size bytes at `at` into its answer. Returns false, and changes nothing, if it gets none.
 //
 // Each hello gets one answer, so there is no state and no timer. The session comes up while the balancer is `ready`,
-// and is held down while it is not. The asker's own interval and multiplier say how soon it gives up when the answers
-// stop, but it is asked to wait `least_patience_us`.
+// and is held down while it is not. The asker's own interval and multiplier_for() say how soon it gives up when the
+// answers stop, but it is asked to wait `least_patience_us`.
 [[nodiscard]] HOVER_INLINE bool answer(uint8_t* at, bool ready, uint32_t least_patience_us = 0) {
   using detail::larger;
   Control hello;
@@ -80,12 +97,13 @@ HOVER_INLINE State state_after(State theirs, bool ready) {
   if (hello.sender == balancers_discriminator) return false;
   if (hello.accepts_every_us == 0 && !hello.poll) return false;
   const uint32_t interval_us = larger(hello.sends_every_us, hello.accepts_every_us);
+  const uint8_t multiplier = multiplier_for({interval_us, hello.multiplier});
   write(at, {.state = state_after(hello.state, ready),
              .final = hello.poll,
-             .multiplier = hello.multiplier,
+             .multiplier = multiplier,
              .sender = balancers_discriminator,
              .receiver = hello.sender,
-             .sends_every_us = larger(interval_us, least_patience_us / hello.multiplier),
+             .sends_every_us = larger(interval_us, least_patience_us / multiplier),
              .accepts_every_us = hello.accepts_every_us});
   return true;
 }

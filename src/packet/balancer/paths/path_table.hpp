@@ -22,8 +22,9 @@ struct PathTable {
     Shared<uint32_t> splits;  // Whether large packets must be split.
   };
 
-  Shared<uint32_t> turn;                         // Rises once in TCP's shortest timeout.
-  Shared<uint64_t> remedied[max_backends / 64];  // A bit for each gate whose remedy is not all zeros.
+  Shared<uint32_t> turn;  // Rises once in TCP's shortest timeout.
+  Shared<uint64_t>
+      remedied[max_backends / 64];  // A bit for each gate that has one. Its flows keep to each path's first port.
   Gate gates[max_backends];
   Remedy remedies[max_backends];
   alignas(64) Shared<uint32_t> sent[max_backends][path_counters];  // A cache line for each size.
@@ -37,16 +38,14 @@ struct PathTable {
     return remedies[bounded(index_of(id), max_backends)];
   }
 
-  void set_remedy(BackendId id, uint64_t swaps, Ipv4 relay, bool splits) {
+  // Only the paths' first ports can be tried and avoided, so `narrows` is a remedy by itself.
+  void set_remedy(BackendId id, uint64_t swaps, Ipv4 relay, bool splits, bool narrows = false) {
     remedies[index_of(id)].swaps.set(swaps);
     remedies[index_of(id)].relay.set(relay.value);
     remedies[index_of(id)].splits.set(splits ? 1 : 0);
     Shared<uint64_t>& word = remedied[index_of(id) / 64];
     const uint64_t bit = uint64_t{1} << index_of(id) % 64;
-    word.set(swaps != 0 || relay || splits ? word.get() | bit : word.get() & ~bit);
-  }
-  void set_splits(BackendId id, bool splits) {
-    set_remedy(id, remedy(id).swaps.get(), {remedy(id).relay.get()}, splits);
+    word.set(swaps != 0 || relay || splits || narrows ? word.get() | bit : word.get() & ~bit);
   }
 
   // Unless the gate has lately confirmed that all arrives, each flow moves on by one path at every turn. So a repeated
@@ -58,19 +57,22 @@ struct PathTable {
     return has_remedy(id) ? (path ^ remedy(id).swaps.get() >> 4 * path) % path_count : path;
   }
 
+  // The source port for a flow that takes `path`. Threads have sockets for the first ports alone.
+  [[nodiscard]] HOVER_INLINE uint32_t port_for(BackendId id, FlowHash hash, uint32_t path) const {
+    const uint32_t rank = has_remedy(id) ? 0 : hash.high() / path_count % ports_per_path;
+    return first_path_port + rank * path_count + path;
+  }
+
   // Counts and marks a labelled packet that is about to go straight to its gate.
   HOVER_INLINE void count(BackendId id, uint32_t path, uint32_t packet_size, uint8_t* label) {
     sent[bounded(index_of(id), max_backends)][bounded(counter_for(path, packet_size), path_counters)].increment();
     CountMark::write(label, path);
   }
 
-  // Returns the path for a packet whose label has been written at `written`, and counts the packet if it is a sample.
-  [[nodiscard]] HOVER_INLINE uint32_t depart(const Label& label, FlowHash hash, uint32_t packet_size,
-                                             uint8_t* written) {
-    const uint32_t path = path_for(label.backend, hash);
+  // Counts a packet whose label has been written at `written`, if it is a sample.
+  HOVER_INLINE void depart(const Label& label, uint32_t path, uint32_t packet_size, uint8_t* written) {
     if (label.leg == Leg::to_gate && to(label.backend).samples.spend())
       count(label.backend, path, packet_size, written);
-    return path;
   }
 
   // XDP neither detours nor splits.
