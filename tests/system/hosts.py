@@ -61,9 +61,9 @@ def ipv6_of(address):
     return f"2001:db8:{int(second) + 1}:{third}::{host}"
 
 
-def manual():
-    """The shell blocks of docs/deploy.md, by heading."""
-    parts = re.split(r"^## (.*)\n", (ROOT / "docs/deploy.md").read_text(), flags=re.M)[1:]
+def manual(page="deploy"):
+    """The shell blocks of that page of docs/, by heading."""
+    parts = re.split(r"^## (.*)\n", (ROOT / f"docs/{page}.md").read_text(), flags=re.M)[1:]
     return {title: [textwrap.dedent(block) for block in re.findall(r"```sh\n(.*?) *```", text, flags=re.S)]
             for title, text in zip(parts[::2], parts[1::2])}
 
