@@ -29,7 +29,6 @@ std::optional<FloatingAddresses> FloatingAddresses::load() {
 
 void FloatingAddresses::tend(std::span<const Address> addresses, unsigned threads_device,
                              std::span<const Link> entrances) {
-  if (addresses.empty()) return;
   if (!std::ranges::equal(addresses, addresses_) || threads_device != threads_device_) {
     const int map = object_.map_fd("addresses_map");
     std::set<uint64_t> keys;
@@ -42,7 +41,8 @@ void FloatingAddresses::tend(std::span<const Address> addresses, unsigned thread
   }
   for (const Link& entrance : entrances) {
     const FilterPlace place{entrance.index, Side::ingress, floating_filter_priority};
-    if (attached_filter(place) == object_.program_id(program)) continue;
+    const uint32_t held = attached_filter(place);
+    if (held == object_.program_id(program) || (held != 0 && addresses.empty())) continue;
     alarm_.attempt([&] { attach_filter(place, object_.program_fd(program)); });
   }
 }

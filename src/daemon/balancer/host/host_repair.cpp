@@ -69,6 +69,9 @@ HostFault HostRepair::look_over(const Service& service, bool ready) {
     ready_device_->show(false, {});  // Whatever else fails.
   const std::vector<Link> links = list_links();
   const std::vector<Link> entrances = find_entrances(parts_.options, links);
+  // A device drops what it is sent while it gets its first filter, and that must not be put down to XDP.
+  if (const Link* threads = find_link(links, service_device); threads != nullptr && parts_.floating != nullptr)
+    parts_.floating->tend(parts_.service_device->addresses(), threads->index, entrances);
   tend_xdp(cards_under(entrances, links), links, ready);
   if (const auto card = parts_.attachment.restarting())
     throw Error("the network device {} has had no link since it got the XDP program", *card);
@@ -81,11 +84,8 @@ HostFault HostRepair::look_over(const Service& service, bool ready) {
 }
 
 HostFault HostRepair::tend_plain_ip(const Service& service, std::span<const Link> entrances) {
-  const std::vector<Address> addresses = parts_.service_device->addresses();
-  if (const auto device = describe_device(service_device); device && parts_.floating != nullptr)
-    parts_.floating->tend(addresses, device->index, entrances);
   HostFault fault = parts_.service_device->tend(service, entrances);
-  if (parts_.pulse.says_ready(monotonic_ns())) ready_device_->show(true, addresses);
+  if (parts_.pulse.says_ready(monotonic_ns())) ready_device_->show(true, parts_.service_device->addresses());
   return fault;
 }
 
