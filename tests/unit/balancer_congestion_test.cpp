@@ -128,14 +128,14 @@ TEST_F(Congestion, AMoveThatOverfillsThePeersIsUndoneAndNotRepeated) {
   EXPECT_FALSE(nodes[0].machine->ready()) << "there is room again";
 }
 
-TEST_F(Congestion, ProbesTakeATenthOfABusyLinkAndFarLessOfAFullOne) {
+TEST_F(Congestion, ProbesTakeATwentiethOfABusyLinkAndFarLessOfAFullOne) {
   size_t probes = 0;
   is_on_dead_path = [&](Ipv4 from, const Datagram& packet) {
     probes += from == balancer_at(1) && CountMark::is_probe(packet.bytes.data()) && packet.bytes[0] != control_format;
     return false;
   };
   flaw.fill(0.03);
-  for (const auto& [fullness, share] : {std::pair{0.8, 0.1}, {2.0, 0.02}}) {
+  for (const auto& [fullness, share] : {std::pair{0.8, 0.05}, {2.0, 0.02}}) {
     carry(fullness, 3s);
     probes = 0;
     carry(fullness, 10s);

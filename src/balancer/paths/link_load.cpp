@@ -22,7 +22,7 @@ constexpr double far_more = 1.25;
 
 // Probes may take a quiet link up to this rate, which is 17 Mbit/s of them. On a busier one they get a share.
 constexpr double quiet_rate = 4'000;
-constexpr double probe_share = 0.1;
+constexpr double probe_share = 0.05;
 constexpr double congested_probe_share = 0.02;
 
 void follow(double& average, double value, Duration elapsed, Duration memory) {
@@ -80,8 +80,8 @@ std::optional<uint32_t> LinkLoad::spare_packets_per_s() const {
 double LinkLoad::probes_per_s() const {
   const double least = congested_probe_share * std::max(rate_, quiet_rate);
   if (is_congested_) return least;
-  const double usual = std::max(probe_share * rate_, quiet_rate - rate_);
-  return was_congested_ ? std::max(std::min(usual, (*capacity_ - rate_) / 2), least) : usual;
+  if (!was_congested_) return std::max(probe_share * rate_, quiet_rate - rate_);
+  return std::max(std::min(quiet_rate - rate_, (*capacity_ - rate_) / 2), least);
 }
 
 }  // namespace hover

@@ -18,6 +18,7 @@ constexpr uint32_t large_probes_per_path = 2;
 constexpr uint32_t small_probe_size = 40;
 constexpr uint32_t probes_per_trial = (small_probes_per_path + large_probes_per_path) * path_count;
 constexpr uint32_t samples_for_a_trial = small_probes_per_path * path_count;
+constexpr Duration freshness_of_samples = 500ms;
 
 // Trials that leave together could overflow a short queue, and so cause the loss that they measure.
 constexpr double most_trials_per_s = 50;
@@ -137,6 +138,14 @@ void PathWatch::weigh(BackendId id, const Deliveries& deliveries, bool came_dire
   }
   if (!gate.is_on_trial) return judge_samples(id, deliveries, now);
   gate.unjudged = {};
+  gate.sampling_since = now;
+  // A link that is nearly full loses a trial's burst, and little else.
+  const bool were_clients_served = now < gate.sampled_at + freshness_of_samples && !gate.faults.held() &&
+                                   2 * gate.sampled_percent < PathFaults::least_loss_percent;
+  if (were_clients_served && diagnose(deliveries).loss_percent != 0) {
+    gate.faults.note_trial({}, now);
+    return;
+  }
   judge_trial(id, deliveries, now);
   gate.is_suspect = gate.loss_percent != 0 || (gate.failing_since <= now && !gate.faults.held());
 }
@@ -152,9 +161,12 @@ void PathWatch::judge_samples(BackendId id, const Deliveries& deliveries, Instan
   }
   if (small.sent < samples_for_a_trial) return;
   const Deliveries samples = std::exchange(gate.unjudged, {});
+  gate.sampled_percent = scattered_loss_percent(samples);
+  // Those that trickle in say little of the present.
+  gate.sampled_at = now < std::exchange(gate.sampling_since, now) + freshness_of_samples ? now : Instant::min();
   const PathFaults& last = gate.faults.last();
   if (gate.faults.held() || last.loses_large || last.dead_paths != 0 || is_starved_) {
-    if (!gate.faults.held()) gate.loss_percent = scattered_loss_percent(samples);
+    if (!gate.faults.held()) gate.loss_percent = gate.sampled_percent;
     return;
   }
   if (diagnose(samples).dead_paths == 0) judge_trial(id, samples, now);

@@ -74,6 +74,9 @@ class PathWatch {
     AnswerMeter::Place newest_answer;
     Deliveries unjudged;       // Of clients' packets.
     uint8_t loss_percent = 0;  // When it was last judged, even if that is too little for a fault.
+    uint8_t sampled_percent = 0;  // The same by clients' packets alone, at `sampled_at`.
+    Instant sampling_since = Instant::min();
+    Instant sampled_at = Instant::min();
     bool counts = false;       // A gate of 0.5.0 does not.
     bool is_suspect = false;
     bool is_on_trial = false;
