@@ -143,7 +143,7 @@ std::vector<TcpSockets::Connection> TcpSockets::connections_on(uint16_t port) {
         const inet_diag_msg& socket = socket_in(answer);
         found.push_back({address_in(family, socket.id.idiag_src), address_in(family, socket.id.idiag_dst),
                          ntohs(socket.id.idiag_sport), ntohs(socket.id.idiag_dport),
-                         socket.idiag_timer == retransmit_timer && socket.idiag_retrans != 0});
+                         socket.idiag_timer == retransmit_timer && socket.idiag_retrans != 0, socket.id.idiag_if});
       });
       if (error != 0) fail("list TCP sockets, which takes the tcp_diag kernel module", error);
     }

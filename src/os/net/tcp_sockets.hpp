@@ -20,6 +20,7 @@ class TcpSockets {
     uint16_t own_port = 0;
     uint16_t peer_port = 0;
     bool is_repeating = false;  // A segment has timed out, and still has no ACK.
+    uint32_t device = 0;        // To which it is bound, if any.
   };
 
   TcpSockets();

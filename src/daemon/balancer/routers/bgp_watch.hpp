@@ -2,6 +2,7 @@
 
 #include "daemon/balancer/engines/reply_sender.hpp"
 #include "fleet/base/time.hpp"
+#include "os/net/tcp_sockets.hpp"
 
 namespace hover {
 
@@ -15,12 +16,13 @@ class BgpWatch {
   explicit BgpWatch(Ipv4 address) : sender_(address, {}) {}
 
   void tick(Instant now);
-  [[nodiscard]] bool has_session() const { return has_session_; }
+  [[nodiscard]] bool has_session() const { return !sessions_.empty(); }
 
  private:
   ReplySender sender_;
   Instant look_at_;
-  bool has_session_ = false;
+  Instant search_at_;
+  std::vector<TcpSockets::Connection> sessions_;
 };
 
 }  // namespace hover
