@@ -2,6 +2,7 @@
 
 #include "fleet/channel/message_body.hpp"
 #include "packet/hash.hpp"
+#include "packet/tcp/socket_knock.hpp"
 
 namespace hover {
 namespace {
@@ -37,6 +38,9 @@ bool tells_of_deafness(const Opened& opened) {
   const auto* status = message ? std::get_if<Status>(&*message) : nullptr;
   return status != nullptr && status->is_deaf;
 }
+
+// A gate's programs pass one up if no socket owns its numbers. It has no MAC.
+bool is_socket_knock(ByteView datagram) { return datagram.size() == sizeof(SocketKnock) && datagram[1] == Knock::type; }
 
 }  // namespace
 
@@ -147,7 +151,7 @@ std::optional<Received> Channel::receive_next() {
 std::optional<Received> Channel::receive(Ipv4 source, ByteView datagram, Aim hello_aim) {
   unbundled_.clear();
   const auto opened = open_envelope(datagram);
-  if (!opened || !authentic(datagram)) return drop(Drop::bad_message);
+  if (!opened || !authentic(datagram)) return drop(is_socket_knock(datagram) ? Drop::no_owner : Drop::bad_message);
   const Envelope& envelope = opened->envelope;
   if (envelope.to != self_) return relay(envelope, source, datagram);
   const Ipv4 via = source == envelope.from ? Ipv4{} : source;
