@@ -72,12 +72,12 @@ class PathWatch {
     PathResponse response;
     Ipv4 relay;
     AnswerMeter::Place newest_answer;
-    Deliveries unjudged;       // Of clients' packets.
-    uint8_t loss_percent = 0;  // When it was last judged, even if that is too little for a fault.
+    Deliveries unjudged;          // Of clients' packets.
+    uint8_t loss_percent = 0;     // When it was last judged, even if that is too little for a fault.
     uint8_t sampled_percent = 0;  // The same by clients' packets alone, at `sampled_at`.
     Instant sampling_since = Instant::min();
     Instant sampled_at = Instant::min();
-    bool counts = false;       // A gate of 0.5.0 does not.
+    bool counts = false;  // A gate of 0.5.0 does not.
     bool is_suspect = false;
     bool is_on_trial = false;
     Instant failing_since = Instant::max();  // Every trial from then on has shown a fault.

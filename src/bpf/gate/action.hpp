@@ -71,7 +71,7 @@ HOVER_STEP(bounce) {
   const Address balancer = Address::of({__builtin_bswap32(addresses[0])});
   const long found = find_route(buffer, device(&GateLocal::own_device), balancer, work.in.hash, route);
   if (found == BPF_FIB_LKUP_RET_NOT_FWDED) return TC_ACT_OK;  // The balancer may be on this host.
-  return found == BPF_FIB_LKUP_RET_SUCCESS ? leave_by(buffer, route) : drop(Drop::send_failed);
+  return found == BPF_FIB_LKUP_RET_SUCCESS && may_tunnel_in_clear() ? leave_by(buffer, route) : drop(Drop::send_failed);
 }
 
 // Only a SYN's label has a use for its `attempt`, so that of any other packet can carry its step.

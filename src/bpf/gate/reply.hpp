@@ -27,6 +27,11 @@ HOVER_INLINE bool has_relays() {
   return ways != nullptr && ways->has_relays();
 }
 
+HOVER_INLINE bool may_tunnel_in_clear() {
+  const auto* local = only_value<GateLocal>(&local_map);
+  return local != nullptr && !local->tunnels_by_kernel.get();
+}
+
 HOVER_STEP(note_if_repeated) {
   if (ReplyWays* ways = find_reply_ways()) ways->note_reply(work.socket, work.in.packet, work.longest);
   return 0;
@@ -48,7 +53,7 @@ HOVER_STEP(choose_relay) {
 // reply is to leave directly, and otherwise what send_to_client() would.
 HOVER_STEP(send_by_relay) {
   const Ipv4 relay{static_cast<uint32_t>(choose_relay(buffer, work))};
-  if (!relay) return not_ours;
+  if (!relay || !may_tunnel_in_clear()) return not_ours;
   alignas(8) bpf_fib_lookup route{};
   route.ipv4_src = __builtin_bswap32(gate.tables->self.value);
   route.tot_len = work.longest + tunnel_overhead;
