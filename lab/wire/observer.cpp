@@ -30,9 +30,9 @@ std::string marked_packets(uint8_t family, const MarkOffsets& marks) {
 }
 
 std::string packets_of_interest() {
-  return fmt::format("(udp dst port {} and udp[8] < 0x40 and ({} or {})) or (udp dst port {} and udp[9] = {})",
+  return fmt::format("(udp dst port {} and udp[8] < 0x40 and ({} or {})) or (udp dst port {} and udp[9] & {} = {})",
                      data_port, marked_packets(protocol::ipv4, marks4), marked_packets(protocol::ipv6, marks6),
-                     control_port, Query::type);
+                     control_port, bundle_bit - 1, Query::type);
 }
 
 // Turns what the filter lets through into records.

@@ -169,7 +169,10 @@ void CallChecker::reached_gate(const Packet& packet, Ipv4 backend) {
   if (calls_[packet.window].foreign) ++tally_["packets with a foreign timestamp"];
   const Call* call = owned_elsewhere(packet, backend);
   if (call == nullptr) return;
-  if (call->foreign) {
+  const auto node_of = [&](Ipv4 one) { return is_alias(one) ? plan_.endpoints.at(one).node : one; };
+  if (node_of(call->backend) == node_of(backend)) {
+    ++tally_["packets that reached another gate of their own node"];
+  } else if (call->foreign) {
     ++tally_[call->crashed ? "packets that a foreign timestamp sent to another gate after a crash"
                            : "packets that a foreign timestamp sent to another gate"];
   } else if (call->crashed) {
