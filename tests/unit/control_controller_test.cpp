@@ -523,6 +523,16 @@ TEST_F(Controllers, NewSigningKeyReachesTheFleetWithoutAChange) {
   EXPECT_TRUE(balancer().set()->copy->head.open(std::vector{verifying_key(next)}));
 }
 
+TEST_F(Controllers, StoreOfALaterFormatIsRefusedAndNotOverwritten) {
+  replication::Copy copy = replicas.hosts[{1}].disk.load(store_key).copy;
+  copy.parts = {encode(Commit::format + 1)};
+  Bytes file;
+  replication::append_entry(file, {.term_record = replicas.hosts[{1}].etcd, .snapshot = copy}, store_key);
+  replicas.hosts[{1}].disk.file = file;
+  EXPECT_THROW((restart(0), run(3s)), Error);
+  EXPECT_EQ((replicas.hosts[{1}].disk.file), file);
+}
+
 TEST(Backups, DataOfAnotherFormatIsRefused) {
   EXPECT_THROW(std::ignore = Archive::from(encode(Commit::format + 1)), Error);
 }

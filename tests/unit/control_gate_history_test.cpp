@@ -37,6 +37,7 @@ class GateHistory : public testing::Test, public ControlRig {
   void lose_store() {
     cut = {backend};
     restart_on({});
+    run(3s);
   }
 
   BackendState state_at_gate() {

@@ -15,6 +15,7 @@ namespace hover {
 class ControlRig {
  public:
   static constexpr Ipv4 balancer_address{20};
+  static constexpr ControlKey store_key{{5}};
   static constexpr Duration drain_deadline = 60s;
 
   // It answers polls with `status`, and obeys a drain unless it is `stubborn`.
@@ -50,10 +51,9 @@ class ControlRig {
 
   void restart(size_t index, bool bootstrap = false) {
     const Ipv4 address = fleet.controllers[index];
-    const ControlKey key{{5}};
     replicas.stop(address);
-    Controller::Store own{{address, fleet.controllers, bootstrap, ++seed_, key},
-                          replicas.hosts[address].disk.load(key)};
+    Controller::Store own{{address, fleet.controllers, bootstrap, ++seed_, store_key},
+                          replicas.hosts[address].disk.load(store_key)};
     controllers_.at(index) =
         std::make_unique<Controller>(Controller::Options{address, fleet, keys, signing, ++seed_}, now, std::move(own));
     replicas.hosts[address].replica = &controller(index).replica();
@@ -76,7 +76,6 @@ class ControlRig {
   void restart_on(Disks files, bool bootstrap = false) {
     for (auto& [address, host] : replicas.hosts) host.disk = {std::move(files[address])};
     restart_all(bootstrap);
-    run(3s);
   }
   void set_quorum(bool stands) {
     for (auto& [address, host] : replicas.hosts) host.cut_off = !stands;

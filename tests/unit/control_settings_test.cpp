@@ -94,6 +94,7 @@ TEST_F(Settings, ServicesAddressIsNoBackend) {
 TEST_F(Settings, TheyComeBackFromTheBalancersWhenTheStoreIsLost) {
   edit({.add_ports = {8883}});
   restart_on({});
+  run(3s);
   EXPECT_THAT(settings_of(Archive::from(backup()).records, default_name).value_or(ServiceSettings{}).ports,
               ElementsAre(443, 8883));
 }
