@@ -182,8 +182,7 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   const Frame before(job.context);
   if (before.begin + ethernet_size > before.end) return XDP_ABORTED;
   const auto our_mac_and_more = load<uint64_t>(before.begin);
-  const uint32_t path = job.tables.paths.path_for(verdict.label.backend, hash);
-  const Exit way = way_to(job.pulse, our_mac_and_more, verdict.next_hop, path);
+  const Exit way = way_to(job.pulse, our_mac_and_more, verdict.next_hop, verdict.label.backend, hash);
   if (way.word == 0) return XDP_PASS;
   if (call<long>(BPF_FUNC_xdp_adjust_head, job.context,
                  static_cast<int>(job.packet_at - ethernet_size - tunnel_overhead)) != 0) {
@@ -201,6 +200,7 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   write_outer_headers(outer, job.tables.self, verdict.next_hop, hash, label_size + length);
   if (length > largest_small_packet) allow_fragments(outer, job.counts.frames + hash.low());
   write_label(outer + outer_size, verdict.label, ipv4);
+  const uint32_t path = job.tables.paths.path_for(verdict.label.backend, hash);
   store16(outer + 20, job.tables.paths.port_for(verdict.label.backend, hash, path));
   job.tables.paths.depart(verdict.label, path, length, outer + outer_size);
   ++job.counts.forwarded;

@@ -3,7 +3,9 @@
 #pragma once
 
 #include "bpf/balancer/pulse.hpp"
+#include "bpf/balancer/tables_map.hpp"
 #include "bpf/frame.hpp"
+#include "packet/balancer/tables.hpp"
 
 extern "C" {
 [[gnu::section(".maps")]] MappedValue pulse_map;  // NOLINT(misc-definitions-in-headers)
@@ -63,9 +65,13 @@ extern "C" [[gnu::noinline]] int hover_take_tag(xdp_md* context) {
   return move_addresses(context, vlan_tag_size) ? tag : no_tag;
 }
 
-extern "C" [[gnu::noinline]] uint64_t hover_look_up_way(uint64_t card_mac, uint32_t next_hop, uint32_t path) {
+// It finds the path by itself, since the caller has no stack to keep that on.
+extern "C" [[gnu::noinline]] uint64_t hover_look_up_way(uint64_t card_mac, uint32_t next_hop, uint32_t backend,
+                                                        uint64_t hash) {
   auto* pulse = only_value<Pulse>(&pulse_map);
-  return pulse != nullptr ? pulse->exits.look_up(card_mac, {next_hop}, path).word : 0;
+  auto* tables = only_value<Tables>(&tables_map);
+  if (pulse == nullptr || tables == nullptr) return 0;
+  return pulse->exits.look_up(card_mac, {next_hop}, tables->paths.path_for(backend_id(backend), {hash})).word;
 }
 
 extern "C" [[gnu::noinline]] int hover_use_outlet(xdp_md* context, uint32_t number) {
@@ -90,10 +96,10 @@ extern "C" [[gnu::noinline]] uint32_t hover_hello_outlet(xdp_md* context, bool s
 // NOLINTEND(misc-definitions-in-headers)
 
 // The way to a node of the fleet, for a frame that came to the card with this address.
-HOVER_INLINE Exit way_to(const Pulse& pulse, uint64_t card_mac, Ipv4 next_hop, uint32_t path) {
+HOVER_INLINE Exit way_to(const Pulse& pulse, uint64_t card_mac, Ipv4 next_hop, BackendId backend, FlowHash hash) {
   if (const uint64_t only = pulse.exits.only_exit.get(); only != 0) [[likely]]
     return {only};
-  return {hover_look_up_way(mac_in(card_mac), next_hop.value, path)};
+  return {hover_look_up_way(mac_in(card_mac), next_hop.value, index_of(backend), hash.bits)};
 }
 
 // The action that sends a frame which is addressed from its card to the neighbour. The frame's bounds are then void.
