@@ -106,6 +106,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [slots](endpoints/slots.md) | One copy of the programs serves all of a node's endpoints |
 | [side-doors](endpoints/side-doors.md) | Packets reach a container by a veth of the gate's own |
 | [ids](endpoints/ids.md) | A node reuses its own ids |
+| [next](endpoints/next.md) | What is left to do |
 
 ## The control plane
 
@@ -195,6 +196,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | --- | --- |
 | [where-the-time-goes](where-the-time-goes.md) | `nine-million.toml`, `where_time_goes.py` |
 | [announcing](announcing.md) | `announce_waits.py` |
+| [slots](endpoints/slots.md) | `endpoint_density.py` |
 | [balancing-by-load](balancing-by-load.md) | `balancing.cpp`, `balancing.svg`, `plot_balancing.py` |
 | [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | `zone_claims.cpp` |
 | [a-busy-heir](a-busy-heir.md) | `busy-heir.toml` |

@@ -22,4 +22,10 @@ A slot's maps outlive the process. A new process finds them through the filters 
 ## What went wrong
 
 - The verifier forgets packet pointers at a call of a global function. So the host's program first looks a door up inline, and calls out only when it has finished with the packet.
+- `Own<T>` is an alias template, and clang put its name into the BTF. The newest kernel took that, and Linux 6.12 refused the BTF of every object, the balancer's too. We first cleared ourselves by comparing instructions, which were the same.
 - The health probes said "blocked" for a server on another port. A packet that is written to a TUN device carries that device's socket, so "has no socket yet" was the wrong test for steering it.
+
+## What an idle endpoint costs
+
+A hundred first took 5.5 MB each, and 0.15 cores. A megabyte was the empty buckets of a map for the host's own calls. A third of the time went on waking each one's repair thread ten times a second, and on reading its sysctls.
+Both now happen less often, which leaves [4.4 MB and 0.08 to 0.10 cores](../../docs/endpoints.md#costs).

@@ -169,9 +169,8 @@ void CallChecker::reached_gate(const Packet& packet, Ipv4 backend) {
   if (calls_[packet.window].foreign) ++tally_["packets with a foreign timestamp"];
   const Call* call = owned_elsewhere(packet, backend);
   if (call == nullptr) return;
-  const auto node_of = [&](Ipv4 one) { return is_alias(one) ? plan_.endpoints.at(one).node : one; };
-  if (node_of(call->backend) == node_of(backend)) {
-    ++tally_["packets that reached another gate of their own node"];
+  if (is_alias(call->backend) && plan_.endpoints.at(call->backend).node == backend) {
+    ++tally_["packets for an endpoint that its node's own gate took"];
   } else if (call->foreign) {
     ++tally_[call->crashed ? "packets that a foreign timestamp sent to another gate after a crash"
                            : "packets that a foreign timestamp sent to another gate"];

@@ -194,6 +194,12 @@ def test_a_containers_own_network_is_neither_used_nor_needed(nodes):
     assert all(call.ask("blob 300000") == ("pod", "x" * 300000) for call in nodes.calls_to("pod"))
 
 
+def test_a_containers_own_calls_to_the_service_go_by_its_own_network(nodes):
+    nodes.serve(1, "caller", """ip link add eth0 up type veth peer far; ip link set far up
+        ip address add 10.244.1.2/24 dev eth0; ip route add default via 10.244.1.1""")
+    assert "via 10.244.1.1 dev eth0" in nodes.inside("caller", "ip route get $HOVER_VIP4")
+
+
 def test_a_container_cannot_send_by_its_door(nodes):
     nodes.serve(1, "rogue", "ip address add 10.244.1.2 dev lo")
     tap = nodes.wire.new_tap("backend:1")
