@@ -26,3 +26,4 @@ It would fail on a packet that reached a neighbour's gate. Its endpoints keep th
 ## Measured
 
 `FiftyThousandComeAndGoInAnHourAndNoIdChangesItsNode` keeps 1,000 endpoints on 50 nodes, and removes each by force. It uses 2,000 ids. It runs the store's real edits, but no gates or packets.
+`test_late_packets_open_nothing_at_the_next_holder_of_an_id` has those, for one id.

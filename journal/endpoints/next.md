@@ -19,8 +19,9 @@
 
 ## Not tested
 
-- A late packet that meets a reused id, with real gates. The simulation's endpoints keep their names.
-- A restart of a gate with a hundred endpoints in use. The tests have up to four.
+- The reuse of ids under faults. One system test sends late packets to a reused id, but the simulation's endpoints keep their names.
+- More than four endpoints in use on a node, in any test. One run by hand had 100 on each of two nodes and 6,000 connections. It killed a gate and rehashed, and broke none. The new process served all again within 6 s.
+- UDP services.
 
 ## Seen once
 

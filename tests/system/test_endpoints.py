@@ -169,6 +169,36 @@ def test_a_killed_containers_clients_are_told_and_its_successor_serves(nodes):
     nodes.calls_to("web")
 
 
+@pytest.mark.slow
+def test_late_packets_open_nothing_at_the_next_holder_of_an_id(nodes):
+    old = nodes.serve(2, "old")
+    nodes.calls_to("old")
+    talker, caller = nodes.wire.puppet(), nodes.wire.puppet()
+    assert talker.connect(via=0) == "old"
+    caller.believe(caller.syn(via=0))  # It holds a cookie.
+    reused = nodes.listed(old)["id"]
+    nodes.clear()
+    time.sleep(62)
+    for serial in range(20):  # The ids of other tests' endpoints are older.
+        name = f"new{serial}"
+        if nodes.listed(new := nodes.serve(2, name))["id"] == reused:
+            break
+    assert nodes.listed(new)["id"] == reused
+    eventually(lambda: nodes.listed(new)["serving"])
+
+    def bytes_in():
+        return json.loads(nodes.inside(name, "ip -j -s link show hover-door"))[0]["stats64"]["rx"]["bytes"]
+    before = bytes_in()
+    for _ in range(20):
+        caller.send(0)
+        for puppet in talker, caller:
+            puppet.send(0, "PA", b"x" * 1000 + b"\n")
+        time.sleep(0.05)
+    assert bytes_in() - before > 1000, "no late packet came by the door"
+    assert "100.64." not in nodes.inside(name, "ss -Htan")
+    assert nodes.listed(new)["opened"] == 0
+
+
 def test_an_endpoint_says_that_it_lacks_its_namespace_until_that_comes(nodes):
     endpoint = nodes.add(2, "late")
     eventually(lambda: "namespace is missing" in (nodes.listed(endpoint)["why"] or ""))
