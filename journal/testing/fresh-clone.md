@@ -47,3 +47,10 @@ That would explain `tries_are_lost_only_to_faults` on a machine that stalls, and
 
 In the seed's first 10 s, five gates fall silent in turn while the router keeps rehashing. A SYN waits 2 to 3 s for each lost gate that may have answered a copy of it, and the waits added up to all seven of its first tries.
 A bound on one SYN's whole wait would end that.
+
+## TCP's backoff, once more
+
+Of the next three trials of 0.7.0, one broke `streams_keep_moving`. The trial itself had lost a client's first 4.8 s, which stretched its timeout. Its next burst met the crash of all balancers, and it tried again 14.8 s later.
+No fleet could pass that trial. [This was known](../lone-lost-packets.md#the-halt-and-the-share), and the check has no excuse for it.
+
+The limit could stay if a dragged client exchanged one more message before its stream began, since that resets its timeout. That changes the workload, and is not built.
