@@ -277,6 +277,7 @@ GateCounts Containers::counts() const {
 
 void Containers::describe(Metrics& metrics, Instant now) const {
   std::vector<std::pair<Metrics::Labels, GateStatus>> all;
+  all.reserve(entries_.size());
   for (const auto& [alias, entry] : entries_)
     all.emplace_back(Metrics::Labels{{"endpoint", entry.endpoint->name}},
                      entry.open ? entry.open->gate().stats(now).status : GateStatus{});

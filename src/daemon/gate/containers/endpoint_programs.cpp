@@ -109,8 +109,7 @@ Slot::Slot(std::shared_ptr<EndpointPrograms> programs, Maps inherited)
   {
     const std::scoped_lock lock(programs_->mutex_);
     std::vector<bool>& is_taken = programs_->is_taken_;
-    number_ =
-        find_key(slots, namespace_).value_or(std::find(is_taken.begin(), is_taken.end(), false) - is_taken.begin());
+    number_ = find_key(slots, namespace_).value_or(std::ranges::find(is_taken, false) - is_taken.begin());
     if (number_ == is_taken.size()) throw Error("a node has room for {} endpoints; move some to another", number_ - 1);
     put_key(slots, namespace_, number_);
     is_taken[number_] = true;
