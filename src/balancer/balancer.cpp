@@ -303,7 +303,7 @@ void Balancer::take_syn(const Arrival& arrival, ByteView syn, Instant now) {
   const bool insists = is_past_offers(view_, arrival, last);
   const bool follows_loss = !insists && may_be_peers(last, arrival) &&
                             retrace(view_, arrival, place_syn(view_.tables(), arrival)).follows_loss;
-  if (follows_loss && view_.tables().moves.is_rehashing()) return outbox_.drops.count(Drop::out_of_order);
+  if (follows_loss && must_wait_for_loss(view_.tables(), arrival)) return outbox_.drops.count(Drop::out_of_order);
   if ((insists || follows_loss) && peers_.count() != 0) {
     if (syn_search_.hold(arrival, syn, now)) return;
     if (follows_loss) return outbox_.drops.count(Drop::out_of_order);

@@ -167,6 +167,25 @@ TEST_F(HealthTest, AGatesSynsWaitIfItFallsSilentAsABalancerIsLostButNotForLong) 
   for (const Segment& syn : its_syns) EXPECT_TRUE(send(syn).next_hop);
 }
 
+TEST_F(HealthTest, ASynsWaitsForOneLostGateAfterAnotherDoNotAddUp) {
+  run_for(10s);
+  const Segment syn = segment(0, tcp::syn);
+  const auto is_placed = [&] {
+    nodes[0].view.tables().moves.set_rehashing(true);
+    send(syn);
+    run_for(150ms);
+    return std::ranges::any_of(gates, [](const ScriptedGate& gate) { return gate.placed != 0; });
+  };
+  std::vector<bool> tries;
+  for (int second = 0; second < 5; ++second) {
+    gates[tables_choice(syn)].up = false;
+    nodes[0].view.tables().moves.note_slot(scale(hash_of(syn).high(), 65'521), backend_id(tables_choice(syn)));
+    run_for(900ms);
+    tries.push_back(is_placed());
+  }
+  EXPECT_THAT(tries, ElementsAre(false, false, false, false, true));
+}
+
 TEST_F(HealthTest, ABalancerThatStartsJustAfterADrainOffersASynToTheGateThatHadItsSlot) {
   const Segment syn = segment(0, tcp::syn);
   const size_t first = tables_choice(syn);

@@ -140,10 +140,21 @@ HOVER_INLINE Verdict follow_last_copy(const View& view, const Arrival& arrival, 
   return forward(tables, last.gate, tables.route(last.gate), Evidence::tracked);
 }
 
-// Has the peers asked whether they sent a copy to the lost gate. If the one that did may be gone, the SYN waits.
+// Whether the balancer that sent a copy to the lost gate may be gone, so that the SYN must wait. One gate after another
+// may be lost, so its first wait is noted, under a name of its own. After 3.6 s the peers' word is enough.
+HOVER_INLINE bool must_wait_for_loss(Tables& tables, const Arrival& arrival) {
+  if (!tables.moves.is_rehashing()) return false;
+  const FlowHash name{~arrival.hash.bits};
+  const RecentSyns::Memory first = tables.recent_syns.find(name, arrival.packet.seq);
+  if (first.is_known) return first.is_recent;
+  tables.recent_syns.add(name, arrival.packet.seq, {});
+  return true;
+}
+
+// Has the peers asked whether they sent a copy to the lost gate.
 template <typename View>
 HOVER_INLINE Verdict seek_copy(const View& view, const Arrival& arrival) {
-  if (view.tables().moves.is_rehashing() || !view.credits(arrival.to.service).sought_syns.spend())
+  if (must_wait_for_loss(view.tables(), arrival) || !view.credits(arrival.to.service).sought_syns.spend())
     return Verdict::drop(Drop::out_of_order);
   return {.slow_task = SlowTask::claimed_syn};
 }
