@@ -12,6 +12,8 @@ A lost zone also shrank the Maglev table, which moved every slot. So a storm of 
 | XDP retraces a SYN, makes each offer and takes each bounce | Gates have their turns by id, and the bounce's label says whose turn it was. So no state is needed, and no budget |
 | Former splits and tables lie in the shared tables | Only the control thread had them. A door remembers eight former pools, and a pool four former tables, for 8 MB more |
 | The set keeps each pool's size | The change that would shrink a table writes down its size. Balancers of 0.6.1 would ignore that, so it begins when the upgrade is finished |
+| A starved balancer's stopgap patches the live table | It had another size, so it moved every slot twice, and disagreed with the peers about all of them |
+| A SYN's first wait for a lost gate is noted | Five gates that fell silent in turn, while routers moved flows, had cost some SYNs all of their tries. After 3.6 s the peers are asked instead |
 | Questions about a lost gate's SYNs share datagrams | 10,000 datagrams a second were 104 SYNs with 96 balancers, and are now about 2,900 (calculated). A lone balancer asks nobody |
 | A poll counts as lost only when its gate answers a later one | Dead gates had passed for congestion, and each halving of the SYNs takes 7 s to undo |
 | SYNs are a flood only if under half of them open connections | A storm's SYNs are half of its packets, which was the only test |
@@ -54,4 +56,3 @@ The retracing is four global functions, since the stack of one would not fit bes
 
 - A weight that once needed the largest table keeps it for good, and each change then takes about 0.1 s to build.
 - A slot remembers two former gates. At 100 changes a second that is far less than 8 s.
-- A starved balancer's stopgap table has another size, so it moves every slot twice.

@@ -263,7 +263,7 @@ void Balancer::handle_table(const BuiltTable& table) {
 // set's shares.
 void Balancer::stop_gap() {
   if (exchange_.version() <= std::max(table_version_, stopgap_version_)) return;
-  install(build_stopgap(*exchange_.set()));
+  install(build_stopgap(*exchange_.set(), view_.tables(), directory_.pool_numbering()));
   stopgap_version_ = exchange_.version();
 }
 

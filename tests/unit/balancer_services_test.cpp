@@ -184,7 +184,7 @@ TEST_F(ManyServices, ABackendThatHasLeftAPoolGetsNoneOfItsSynsFromAnOldTable) {
 }
 
 TEST_F(ManyServices, AStopgapKeepsThePoolsApart) {
-  install_table(tables, build_stopgap(set), directory.pool_numbering());
+  install_table(tables, build_stopgap(set, tables, directory.pool_numbering()), directory.pool_numbering());
   EXPECT_EQ(pools_at(vip(0)), (Counts{{"default", 100}}));
   EXPECT_EQ(pools_at(vip(1)), (Counts{{"stable", 100}}));
 }

@@ -56,6 +56,16 @@ TEST_F(Stopgap, AStarvedOneHasTheNewSharesAtItsNextTick) {
   }
 }
 
+TEST_F(Stopgap, ItMovesOnlyTheSlotsThatMust) {
+  balancer.handle_table(build_table(*set_of(1, {1, 3, 4, 2, 1})));
+  const std::vector<BackendId> before = slots();
+  balancer.tick(began + 100ms);
+  const std::vector<BackendId> after = slots();
+  ASSERT_EQ(std::pair(live().counter, after.size()), std::pair(2U, before.size()));
+  for (size_t slot = 0; slot < before.size(); ++slot)
+    ASSERT_EQ(after[slot] != before[slot], before[slot] == backend_id(3));
+}
+
 TEST_F(Stopgap, OnlyTheTableOfThatSetOrALaterOneReplacesIt) {
   balancer.tick(began + 100ms);
   balancer.handle_table(build_table(*set_of(1, {1, 1})));

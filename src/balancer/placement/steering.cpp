@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <bit>
+#include <numbers>
 
 #include "fleet/records/load_weights.hpp"
 #include "fleet/set/maglev.hpp"
@@ -19,13 +20,36 @@ void deal_by_weight(std::span<const Backend> backends, uint64_t slots, auto give
   }
 }
 
-// A backend's slots are strewn over the table, since gates find a flow's row by the same bits of its hash. `size` is a
-// power of two.
-std::vector<BackendId> strew(std::vector<Backend> backends, uint32_t size) {
-  constexpr uint32_t stride = 40'503;
+// Gives each backend its share, and moves as few of the `former` slots as that allows. Those that move are strewn over
+// the table, since gates find a flow's row by the same bits of its hash.
+std::vector<BackendId> patch(std::vector<BackendId> former, std::vector<Backend> backends, uint32_t size) {
   std::erase_if(backends, [](const Backend& backend) { return backend.state != BackendState::active; });
-  std::vector<BackendId> slots(backends.empty() ? 0 : size);
-  deal_by_weight(backends, size, [&](uint32_t slot, BackendId id) { slots[slot * stride & (size - 1)] = id; });
+  std::vector<uint32_t> due(max_backends);
+  deal_by_weight(backends, size, [&](uint32_t /*slot*/, BackendId id) { ++due[index_of(id)]; });
+  const bool has_former = former.size() == size;
+  std::vector<BackendId> slots = std::move(former);
+  slots.resize(size);
+  const auto stride = static_cast<uint32_t>(size * (std::numbers::phi - 1));  // Any reaches all slots of a prime size.
+  std::vector<uint32_t> free;
+  for (uint32_t count = 0, slot = 0; count < size; ++count, slot = (slot + stride) % size) {
+    if (uint32_t& left = due[index_of(slots[slot])]; has_former && left != 0) {
+      --left;
+    } else {
+      free.push_back(slot);
+    }
+  }
+  auto next = free.begin();
+  for (const Backend& backend : backends) {
+    for (uint32_t left = due[index_of(backend.id)]; left > 0; --left) slots[*next++] = backend.id;
+  }
+  return slots;
+}
+
+std::vector<BackendId> live_slots(const Tables& tables, std::optional<uint32_t> pool) {
+  const LiveTable live = LiveTable::unpack(tables.live_table.get());
+  const auto [first, size] = pool ? tables.slots_of(*pool, live) : Stretch{};
+  std::vector<BackendId> slots(size);
+  for (uint32_t slot = 0; slot < size; ++slot) slots[slot] = tables.in_slot(live.buffer, first + slot);
   return slots;
 }
 
@@ -137,11 +161,14 @@ BuiltTable build_table(const SignedSet& set, const BuiltTable& before) {
   return table;
 }
 
-BuiltTable build_stopgap(const SignedSet& set) {
+BuiltTable build_stopgap(const SignedSet& set, const Tables& tables, const Numbering<std::string>& pools) {
   const Plans plans = plans_for(set);
-  BuiltTable table{set.version, strew(plans.of_default.members, 1U << 16)};
+  const auto patched = [&](std::optional<uint32_t> pool, const PoolTable::Plan& plan) {
+    return patch(live_slots(tables, pool), plan.members, plan.size);
+  };
+  BuiltTable table{set.version, patched(0, plans.of_default)};
   for (const auto& [name, plan] : plans.named)
-    table.pools.emplace(name, std::make_shared<PoolTable>(plan, strew(plan.members, std::bit_floor(plan.size))));
+    table.pools.emplace(name, std::make_shared<PoolTable>(plan, patched(pools.find(std::string(name)), plan)));
   return table;
 }
 

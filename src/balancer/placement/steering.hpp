@@ -55,9 +55,9 @@ struct BuiltTable {
 // changed keep their tables from `before`.
 [[nodiscard]] BuiltTable build_table(const SignedSet& set, const BuiltTable& before = {});
 
-// Shares new connections by the same weights at a twentieth of the cost, but sends a given flow elsewhere. It has no
-// digest.
-[[nodiscard]] BuiltTable build_stopgap(const SignedSet& set);
+// The live table, patched to the set's weights at a small part of the cost. Most flows keep their backends, but the
+// rest go elsewhere than by build_table(). It has no digest.
+[[nodiscard]] BuiltTable build_stopgap(const SignedSet& set, const Tables& tables, const Numbering<std::string>& pools);
 
 // Writes what never changes and the settings of a node without a set, and trusts the configured routers and balancers.
 void configure_tables(Tables& tables, const FleetConfig& config, const FlowKey& key, Ipv4 self);
