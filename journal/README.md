@@ -74,7 +74,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [gate-outlives-its-host](gate-outlives-its-host.md) | An error is never a fact, and stops no lookup |
 | [two-phones](two-phones.md) | When two phones have a cookie for one 5-tuple, ask |
 | [spent-cookies](spent-cookies.md) | A cookie opens one connection, in one boot |
-| [handshake/new-tables](handshake/new-tables.md) | For 70 minutes, a gate takes only the cookies that it remembers |
+| [handshake/new-tables](handshake/new-tables.md) | For 70 minutes, a gate takes bytes only for cookies that it remembers |
 | [overflow](overflow.md) | A gate remembers the handshakes that a flood pushes out of its cache |
 | [who-is-asked-again](who-is-asked-again.md) | Repeats of a SYN-ACK outlive the process, and go first to SYNs unlike the flood's |
 | [reverse-path](reverse-path.md) | A decoy route lets a firewall's reverse-path check pass |

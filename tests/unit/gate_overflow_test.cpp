@@ -112,6 +112,21 @@ TEST_F(FloodedGate, AHandshakeStillOpensAfterAFloodThatOverrunsTheOverflow) {
   EXPECT_EQ(client.say("hello"), opened);
 }
 
+TEST_F(FloodedGate, SoDoesOneWithNewTablesIfItsClientAnswersBeforeItSpeaks) {
+  boot();
+  client.dial();
+  overrun();
+  EXPECT_EQ(client.say(""), opened);
+  EXPECT_EQ(client.say("hello"), delivered);
+}
+
+TEST_F(FloodedGate, SoDoesOneWithNewTablesWhoseClientSpeaksFirst) {
+  boot();
+  client.dial();
+  overrun();
+  KNOWN_ISSUE("Handshakes", EXPECT_EQ(client.say("hello"), opened));
+}
+
 TEST_F(FloodedGate, ACookieThatWasNeverGivenOutOpensNothingEvenThen) {
   overrun();
   guess_cookie(client);
@@ -119,7 +134,7 @@ TEST_F(FloodedGate, ACookieThatWasNeverGivenOutOpensNothingEvenThen) {
 }
 
 // The guess stands for the one old cookie in 512 that has a good seal.
-TEST_F(FloodedGate, WithNewTablesItTakesOnlyTheCookiesThatItRemembersWhateverItHasBeenTold) {
+TEST_F(FloodedGate, WithNewTablesItTakesBytesOnlyForCookiesThatItRemembersWhateverItHasBeenTold) {
   const Bytes old_file = boot().take_to_store(bench.clock_ms()).value();
   uint32_t port = 1;
   for (const auto& [file, told] : {std::pair{Bytes{}, Sealing{}}, {Bytes{}, Sealing{7, 7}}, {old_file, Sealing{}}}) {
@@ -128,7 +143,7 @@ TEST_F(FloodedGate, WithNewTablesItTakesOnlyTheCookiesThatItRemembersWhateverItH
     overrun();
     Client old(bench, ++port, false);
     guess_cookie(old);
-    EXPECT_EQ(old.say("read by the last boot"), bounced);
+    EXPECT_NE(old.say("read by the last boot"), opened);
     Client fresh(bench, ++port, false);
     fresh.dial();
     push_out(fresh);

@@ -13,8 +13,8 @@ namespace hover {
 //
 // A seal counts periods of time, and the count goes on from boot to boot, so two boots never agree on one. A host that
 // has lost the file learns the count from a balancer or a controller. But any of those may be out of date, and one old
-// cookie in 512 then has a good seal. So while cookies from before its tables may be about, a gate takes only those
-// that it remembers (journal/handshake/new-tables.md).
+// cookie in 512 then has a good seal. So while cookies from before its tables may be about, a gate takes one that it
+// has forgotten only from a client that has sent no byte (journal/handshake/new-tables.md).
 class Seals {
  public:
   // It sets the tables' life and sealing, unless an earlier process of this `life` has. `stored` may be damaged.

@@ -292,7 +292,8 @@ HOVER_INLINE bool may_follow_cookie(const GateView& gate, FlowHash hash, const N
     const uint32_t back = (latest % Cookie::prime + Cookie::prime - residue) % Cookie::prime;
     const uint32_t client_isn = back <= latest ? latest - back : 0;  // The residues start again where numbers wrap.
     if (numbers.seq - client_isn > first_window + 1U) break;
-    if (finish_by_seal(gate, hash, numbers.ack - 1, client_isn, now_ms).recall != Recall::none) return true;
+    const Recall known = finish_by_seal(gate, hash, numbers.ack - 1, client_isn, now_ms).recall;
+    if (known == Recall::kept || known == Recall::forgotten) return true;
     latest = client_isn - 1;
   }
   return false;

@@ -12,6 +12,7 @@ enum class Recall : uint8_t {
   none,       // It is not under way.
   kept,       // It is.
   forgotten,  // It may be, and only its cookie's seal can tell.
+  doubted,    // The same, but the tables are new, so an earlier boot's cookie may have a good seal.
 };
 
 // The latest handshakes whose names begin alike. Any number of cores may use it at once.
@@ -75,7 +76,7 @@ struct Reprieve {
 struct alignas(64) Overflow {
   uint64_t life;  // As in GateTables, once a process has seen it.
   uint64_t unused;
-  Shared<uint64_t> wary_until_ms;  // Cookies from before these tables may pass the seals, so none counts as forgotten.
+  Shared<uint64_t> wary_until_ms;  // Cookies from before these tables may pass the seals.
   uint32_t reprieve_count;
 
   // Reprieves take their room from the spent cookies, so a flood's fakes must not get one each.
@@ -100,7 +101,7 @@ struct alignas(64) Overflow {
 
   [[nodiscard]] HOVER_INLINE Recall recall(uint64_t name, uint32_t cookie, uint32_t cache_rows, uint64_t now_ms) {
     const Recall found = row(name, cache_rows).recall(name, cookie, now_ms);
-    return found == Recall::forgotten && now_ms < wary_until_ms.get() ? Recall::none : found;
+    return found == Recall::forgotten && now_ms < wary_until_ms.get() ? Recall::doubted : found;
   }
 };
 

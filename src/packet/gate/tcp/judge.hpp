@@ -319,6 +319,10 @@ HOVER_INLINE Finish finish_in(const GateView& gate, const Inbound& in, uint64_t 
   if (packet.has(tcp::syn | tcp::rst)) return {};
   Finish finish = find_finish(gate, in.hash, Numbers::of(packet), may_be_keepalive(packet), now_ms);
   if (!finish.valid) return finish;
+  // An earlier boot may have read its bytes. A client that has sent none has nothing to read twice.
+  if (finish.recall == Recall::doubted && packet.end_seq() != finish.client_isn + 1 &&
+      packet.end_seq() != finish.client_isn)
+    return {.is_void = true};
   if (is_past_handshake(*gate.tables, in.hash, packet.timestamp_echo)) return {.is_void = !finish.is_certain()};
   finish.valid = finish.is_certain() || !belies_cookie(*gate.tables, in.hash, packet, finish.offer);
   return finish;
