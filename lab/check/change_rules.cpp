@@ -119,6 +119,7 @@ void judge_lost_changes(const Run& run, Report& report) {
       return expected.state == ChangeKind::remove ? listed.state == ChangeKind::remove : listed == expected;
     };
     if (is_listed(backend.acknowledged) || std::ranges::any_of(backend.possible, is_listed)) continue;
+    if (backend.is_evicted && backend.out.overlaps(run.history.began, end_of_time)) continue;
     if (++report.lost_changes <= max_examples) report.examples.push_back("lost change: " + ipv4_text(address));
   }
 }

@@ -8,7 +8,9 @@
 namespace hover::lab {
 namespace {
 
-void give_verdict(Report& report) {
+constexpr uint64_t clients_per_tolerated_loss = 100'000;
+
+void give_verdict(Report& report, const Limits& limits) {
   const auto at_most = [&](std::string_view key, auto value, auto limit) {
     if (value > limit) report.broken_promises.push_back(fmt::format("{} is {}, above {}", key, value, limit));
   };
@@ -20,6 +22,13 @@ void give_verdict(Report& report) {
   at_most("left_uneven", report.left_uneven, 0);
   at_most("over_cap", report.over_cap, 0);
   at_most("lost_changes", report.lost_changes, 0);
+  at_most("never_back", report.never_back,
+          static_cast<int64_t>(report.offline_ms.messages / clients_per_tolerated_loss));
+  if (limits.offline_ms) at_most("offline_ms at p99.9", report.offline_ms.p999, *limits.offline_ms);
+  if (limits.after_removal_ms)
+    at_most("after_removal_ms at p99.9", report.after_removal_ms.p999, *limits.after_removal_ms);
+  if (limits.accept_wait_ms)
+    at_most("accept_wait_ms at its longest", report.accept_wait_ms.max, *limits.accept_wait_ms);
   at_most("worst_propagation_ms", report.worst_propagation_ms, settling_time / one_millisecond);
   at_most("worst_share_error", report.worst_share_error, most_share_error);
   // Each service is judged alone, since all the calls of a small one may be under a thousandth of the fleet's.
@@ -50,7 +59,13 @@ Run::Run(const Scenario& run_scenario, const RunEvidence& run_evidence, Panel& r
       evidence(run_evidence),
       panel(run_panel),
       history(evidence, micros(scenario.fleet.drain_deadline_s)),
-      connections(join_connections(evidence)) {}
+      connections(join_connections(evidence)) {
+  // A backend that was evicted is due no share until it has been taken back.
+  if (const std::optional<Micros> time = time_to_evict(scenario.fleet)) {
+    for (auto& [address, backend] : history.backends)
+      backend.suspect = backend.suspect | (backend.out & Spans(history.began, end_of_time)).extended(*time);
+  }
+}
 
 Micros Run::round_trip(FlowId flow) const { return round_trip_us(scenario.traffic.rtt_ms, scenario.seed, flow); }
 
@@ -89,12 +104,12 @@ Report judge(const Scenario& scenario, const RunEvidence& evidence, Panel& panel
                 .lab_itself = {evidence.plan.machines, run.history.began, evidence.hindrances, evidence.loads}};
   for (const auto rule : {judge_endings, judge_connects, judge_strays, judge_new_on_draining, judge_open_past_deadline,
                           judge_lost_changes, judge_propagation, judge_shares, judge_occupancy, judge_paced_drains,
-                          judge_rebalances, measure_reconnects, measure_offline, measure_load, measure_moves,
+                          judge_rebalances, measure_reconnects, judge_offline, measure_accept_waits, measure_load, measure_moves,
                           measure_withdrawals, measure_waits, measure_phases}) {
     rule(run, report);
   }
   pool_examples(panel, report.examples);
-  give_verdict(report);
+  give_verdict(report, scenario.limits);
   return report;
 }
 

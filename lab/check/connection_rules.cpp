@@ -201,21 +201,6 @@ void judge_endings(const Run& run, Report& report) {
   for (const Strain::LongWait& wait : run.panel.collect(long_waits)) report.lab_itself.add(wait);
 }
 
-void measure_offline(const Run& run, Report& report) {
-  WaitHistogram offline;
-  for (const JoinedConnection& connection : run.connections) {
-    const Call& call = *connection.call;
-    const auto death =
-        run.history.backend(connection.backend).crashed.first_within(connection.held_from(), call.ended_at());
-    if (!connection.connected() || !death) continue;
-    const auto back = run.evidence.comebacks.of(call.flow, call.ended_at(), end_of_time);
-    offline.add((back.empty() ? run.history.restored : back.front().at) - death->from);
-  }
-  WaitHistogram all;
-  for (const WaitBin& bin : run.panel.collect(offline.bins())) all.add(bin.added, bin.messages);
-  report.offline_ms = all.summary();
-}
-
 void judge_connects(const Run& run, Report& report) {
   const Spans excusing = first_moments_out(run.history);
   int64_t succeeded = 0;

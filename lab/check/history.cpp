@@ -81,6 +81,7 @@ void read_backend(BackendHistory& backend, const std::vector<Fact>& facts, Micro
   for (const Fact& fact : facts) {
     if (fact.kind == FactKind::requested) changes.requested(fact);
     if (fact.kind == FactKind::acknowledged) changes.acknowledged(fact);
+    if (fact.kind == FactKind::evicted) backend.is_evicted = true;
     if (fact.kind == FactKind::listed) backend.listed = {fact.change, fact.weight};
   }
   changes.finish();

@@ -54,6 +54,7 @@ struct BackendHistory {
   BackendStanding acknowledged;           // After all acknowledged changes.
   std::vector<BackendStanding> possible;  // What it becomes if a change that was never acknowledged took effect.
   BackendStanding listed;                 // At the end of the run.
+  bool is_evicted = false;                // Likewise.
 };
 
 // What happened to one balancer.

@@ -64,7 +64,10 @@ struct Report {
   int64_t false_withdrawals = 0;
   WaitSummary added_wait_ms;
   WaitSummary moved_wait_ms;
-  WaitSummary offline_ms;  // It counts clients in place of messages.
+  WaitSummary offline_ms;  // It counts clients in place of messages, as the next two do.
+  WaitSummary after_removal_ms;
+  WaitSummary accept_wait_ms;
+  int64_t never_back = 0;
   double peak_load = 0;
   int64_t over_cap = 0;
   int64_t closed_ahead_of_pace = 0;

@@ -46,10 +46,15 @@ inline constexpr double least_connect_success = 0.999;
 [[nodiscard]] std::optional<Micros> reset_at(const JoinedConnection& connection, const Run& run);
 // Whether its backend's crash or drain allows for a mishap at that time.
 [[nodiscard]] bool is_ended_by_backend(const JoinedConnection& connection, Micros time, const Run& run);
-void measure_offline(const Run& run, Report& report);
 void judge_endings(const Run& run, Report& report);
 void judge_connects(const Run& run, Report& report);
 void judge_strays(const Run& run, Report& report);
+
+// offline_rules.cpp
+// How long the fleet may take to evict a backend, or to take it back. None if it evicts none.
+[[nodiscard]] std::optional<Micros> time_to_evict(const FleetPlan& fleet);
+void judge_offline(const Run& run, Report& report);
+void measure_accept_waits(const Run& run, Report& report);
 
 // reset_causes.cpp
 // Who reset a connection, and why.

@@ -12,10 +12,10 @@ namespace hover::lab {
 namespace {
 
 constexpr std::string_view file_prefix = "facts-";
-constexpr std::array<std::string_view, 22> kind_names{
-    "begin",     "finish",       "killed",   "stopping", "stopped",     "started",   "lost_disk", "paused",
-    "resumed",   "cut",          "healed",   "losing",   "mended",      "lagged",    "unlagged",  "rehashed",
-    "requested", "acknowledged", "restored", "listed",   "rebalancing", "rebalanced"};
+constexpr std::array<std::string_view, 23> kind_names{
+    "begin",     "finish",       "killed",   "stopping", "stopped",     "started",    "lost_disk", "paused",
+    "resumed",   "cut",          "healed",   "losing",   "mended",      "lagged",     "unlagged",  "rehashed",
+    "requested", "acknowledged", "restored", "listed",   "rebalancing", "rebalanced", "evicted"};
 constexpr std::array<std::string_view, 6> change_names{"-", "add", "drain", "undrain", "remove", "weight"};
 
 template <typename Enum>

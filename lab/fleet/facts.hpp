@@ -34,6 +34,7 @@ enum class FactKind : std::uint8_t {
                  // leads to (add: active; drain: draining or drained; remove: leaving), with `weight`
   rebalancing,   // a rebalance was first asked for; `value` is its rate
   rebalanced,    // the operator has stopped asking for it
+  evicted,       // after the final check: the control plane has `node` at `address` as evicted
 };
 
 enum class LossKind : std::uint8_t {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "lab/fleet/disks.hpp"
+#include "lab/fleet/power.hpp"
 #include "lab/fleet/tasks.hpp"
 
 namespace hover::lab {
@@ -47,6 +48,7 @@ void Hosts::start(const Nodes& nodes, DiskState disk) {
     if (network_.has(host_of(node))) continue;
     booting.push_back({node, address(node)});
   }
+  for (const FabricHost& host : booting) note_power(programs_.folder, host.address, true);
   network_.add(booting);
   note(down, FactKind::started);
   launch(with_gates(down));
@@ -87,6 +89,7 @@ Hosts::Marks Hosts::kill(const Nodes& nodes, DiskState disk, bool balancers_host
 void Hosts::halt(const Nodes& nodes) {
   const std::vector<FabricHost> backends = backends_among(nodes);
   network_.silence(backends);
+  for (const FabricHost& host : backends) note_power(programs_.folder, host.address, false);
   const Nodes all = those_up(with_gates(nodes));
   for (const bool servers : {false, true}) {
     for (const Node node : all) {

@@ -96,6 +96,11 @@ struct Folder {
   [[nodiscard]] std::filesystem::path endpoint_namespace(int backend, int endpoint) const {
     return namespaces() / (std::to_string(backend) + "-" + std::to_string(endpoint));
   }
+  // It exists from time 0.
+  [[nodiscard]] std::filesystem::path begun() const { return memory() / "begun"; }
+  // If the controllers have a witness: that program, and the file that it prints for each backend's address.
+  [[nodiscard]] std::filesystem::path witness() const { return root / "witness"; }
+  [[nodiscard]] std::filesystem::path power() const { return memory() / "power"; }
   // Copies from time 0.
   [[nodiscard]] std::filesystem::path old_disks() const { return root / "old-disks"; }
   [[nodiscard]] std::filesystem::path logs() const { return root / "logs"; }

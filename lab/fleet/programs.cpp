@@ -83,6 +83,7 @@ Command Programs::program_of(Node node, std::uint32_t address, bool first_start)
                                  folder.fleet_config(), "--address",      ipv4_text(address),
                                  "--state-dir",         folder.disk(node)};
   if (control && first_start) words.emplace_back("--bootstrap");
+  if (control && exists(folder.witness())) words.insert(words.end(), {"--witness", folder.witness()});
   if (!control) words.insert(words.end(), {"--interface", gate || plan.engine == "xdp" ? "eth0" : "none"});
   if (!control && !gate) words.insert(words.end(), {"--threads", std::to_string(balancer_threads)});
   if (gate && has_endpoints) {

@@ -6,6 +6,7 @@
 #include "fleet/base/text.hpp"
 #include "lab/check/marks.hpp"
 #include "lab/fleet/disks.hpp"
+#include "lab/fleet/power.hpp"
 #include "lab/fleet/tasks.hpp"
 #include "lab/wire/ecmp.hpp"
 
@@ -61,6 +62,7 @@ void Lab::start(const Sandbox& sandbox, const LabOptions& options) {
   if (!transfers->lost().empty()) throw Error("machine {} was lost before the run", *transfers->lost().begin());
   api.emplace(folder, operator_space(), facts, scenario.fleet);
 
+  if (scenario.fleet.witness) install_witness(folder);
   hosts.start(local(NodeKind::control));
   start_roles();
   start_backends(options);
@@ -189,6 +191,7 @@ void Lab::begin() {
   zero_ = machines->reach(Stage::open);
   std::this_thread::sleep_until(instant_of(0));
   if (plan.machine == 0) facts.note({.time = *zero_, .kind = FactKind::begin});
+  std::ofstream(folder.begun()).close();
   tell(fmt::format("begin {}", zero_->count()));
 }
 

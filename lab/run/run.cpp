@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "embedded/demo_toml.hpp"
+#include "fleet/base/text.hpp"
 #include "lab/check/parcels.hpp"
 #include "lab/check/report.hpp"
 #include "lab/fleet/tasks.hpp"
@@ -182,6 +183,15 @@ void Run::restore_control_plane() {
   await(time_to_close, all_closed, 500ms);
 }
 
+void note_evicted(Lab& lab) {
+  const boost::json::object status = lab.api->status().value_or(boost::json::object());
+  if (!status.contains("silence")) return;
+  for (const boost::json::value& text : status.at("silence").at("evicted").as_array()) {
+    const std::uint32_t address = parse_ipv4(text.as_string().c_str()).value().value;
+    lab.facts.note({.kind = FactKind::evicted, .node = host_at(address).value(), .address = address});
+  }
+}
+
 // Notes what the control plane holds at the end.
 void Run::list_backends() {
   if (lab_.plan.machine == 0) {
@@ -199,6 +209,7 @@ void Run::list_backends() {
                        .change = change,
                        .weight = static_cast<std::uint32_t>(listing.weight)});
     }
+    note_evicted(lab_);
   }
   lab_.machines->reach(Stage::listed);
 }

@@ -44,7 +44,7 @@ std::vector<std::string> read_options(const TomlValue& value) {
 FleetPlan read_fleet(const TomlValue& value, double scale) {
   const TomlTable table =
       value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights", "drain_deadline_s", "ecmp",
-                   "hello_ms", "zones", "firewall", "max_connections", "settings", "services", "endpoints"});
+                   "hello_ms", "zones", "firewall", "max_connections", "settings", "services", "endpoints", "logins_per_s", "witness"});
   const auto spares = [&](std::string_view key, int most) {
     const auto count = table.find(key);
     return count ? static_cast<int>(count->integer(0, most)) : 0;
@@ -76,6 +76,8 @@ FleetPlan read_fleet(const TomlValue& value, double scale) {
   if (const auto firewall = table.find("firewall")) fleet.firewall = firewall->boolean();
   if (const auto cap = table.find("max_connections")) fleet.max_connections = scaled(cap->integer(0, max_count), scale);
   if (const auto settings = table.find("settings")) fleet.settings = read_options(*settings);
+  if (const auto logins = table.find("logins_per_s")) fleet.logins_per_s = logins->number(0, max_count) * scale;
+  if (const auto witness = table.find("witness")) fleet.witness = witness->boolean();
   return fleet;
 }
 
@@ -83,7 +85,7 @@ TrafficPlan read_traffic(const TomlValue& value, double scale) {
   const TomlTable table =
       value.table({"connections", "packets_per_s", "zipf", "mean_lifetime_s", "payload_bytes", "ipv6_share",
                    "no_timestamps_share", "bare_keepalive_share", "idle_share", "vanish_share", "loss", "rtt_ms",
-                   "patience_s", "light_share", "least_first_try"});
+                   "patience_s", "light_share", "least_first_try", "backoff_s"});
   const auto up_to = [&](std::string_view key, double most) {
     const auto amount = table.find(key);
     return amount ? amount->number(0, most) : 0;
@@ -109,7 +111,18 @@ TrafficPlan read_traffic(const TomlValue& value, double scale) {
   if (const auto rtt = table.find("rtt_ms")) {
     traffic.rtt_ms = read_between(*rtt, [](const TomlValue& end) { return end.number(0, max_round_trip_ms); });
   }
+  if (const auto backoff = table.find("backoff_s"))
+    traffic.backoff_s = read_between(*backoff, [](const TomlValue& end) { return end.number(0, max_seconds); });
   return traffic;
+}
+
+Limits read_limits(const TomlValue& value) {
+  const TomlTable table = value.table({"offline_ms", "after_removal_ms", "accept_wait_ms"});
+  const auto limit = [&](std::string_view key) {
+    const auto found = table.find(key);
+    return found ? std::optional(found->number(0, max_count)) : std::nullopt;
+  };
+  return {limit("offline_ms"), limit("after_removal_ms"), limit("accept_wait_ms")};
 }
 
 // Events are read in order of time, because a draw depends on what happened before it.
@@ -143,7 +156,7 @@ std::optional<std::string> FleetPlan::setting(std::string_view option) const {
 }
 
 Scenario load_scenario(const std::filesystem::path& path, double scale) {
-  const TomlTable file = read_toml(path).table({"name", "seed", "duration_s", "fleet", "traffic", "event"});
+  const TomlTable file = read_toml(path).table({"name", "seed", "duration_s", "fleet", "traffic", "event", "limits"});
   Scenario scenario;
   scenario.name = file.find("name") ? file.at("name").text() : path.stem().string();
   if (const auto seed = file.find("seed")) scenario.seed = seed->integer(0, std::numeric_limits<int64_t>::max());
@@ -151,6 +164,7 @@ Scenario load_scenario(const std::filesystem::path& path, double scale) {
   scenario.fleet = read_fleet(file.at("fleet"), scale);
   scenario.traffic = read_traffic(file.at("traffic"), scale);
   if (const auto events = file.find("event")) scenario.events = read_events(*events, scenario, scale);
+  if (const auto limits = file.find("limits")) scenario.limits = read_limits(*limits);
   return scenario;
 }
 

@@ -103,6 +103,8 @@ struct FleetPlan {
   int64_t max_connections = 0;        // Of each backend. 0 is no cap.
   std::vector<std::string> settings;  // The arguments of `hover settings`.
   ServicePlan services = ServicePlan();
+  double logins_per_s = 0;  // That each server accepts from time 0. 0 is no limit.
+  bool witness = false;     // The controllers can read each backend's power state.
 
   // The value that `settings` gives this option.
   [[nodiscard]] std::optional<std::string> setting(std::string_view option) const;
@@ -133,12 +135,20 @@ struct TrafficPlan {
   std::optional<double> patience_s;
   Between<double> rtt_ms;
   double least_first_try = 0;
+  Between<double> backoff_s;  // Before a client dials again after a failure.
 
   // Waking a process costs as much as a packet does. So under a heavy load, routers, clients and servers let work
   // gather for this long, which is small beside the round trip.
   [[nodiscard]] std::chrono::microseconds gathering_time() const {
     return std::chrono::microseconds(packets_per_s < 100'000 ? 0 : std::min(static_cast<int>(rtt_ms.low * 100), 2'000));
   }
+};
+
+// The `[limits]` table. Each names a row of the report.
+struct Limits {
+  std::optional<double> offline_ms;
+  std::optional<double> after_removal_ms;
+  std::optional<double> accept_wait_ms;
 };
 
 // A scenario file. The same file gives the same value on every machine.
@@ -149,6 +159,7 @@ struct Scenario {
   FleetPlan fleet;
   TrafficPlan traffic;
   std::vector<Event> events;  // By time, and in file order within one instant.
+  Limits limits;
 };
 
 // What `all`, `any` and a percentage choose from: the nodes that are in service, or for `start` and `add` those that

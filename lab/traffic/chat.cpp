@@ -14,6 +14,7 @@
 #include "lab/fleet/network.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/traffic/conversation.hpp"
+#include "lab/traffic/login_pace.hpp"
 #include "lab/traffic/sockets.hpp"
 #include "os/sockets/socket.hpp"
 
@@ -55,11 +56,15 @@ Fd listen_on_both_families(uint16_t port) {
   return listener;
 }
 
+size_t first_processes(const Scenario& scenario) {
+  return 1 + (scenario.traffic.connections / scenario.fleet.backends / connection_capacity());
+}
+
 // The busiest clients dial first. If each process filled up before the next began, the first would have a third of a
 // dense backend's messages. So there are enough processes from the start, and the kernel deals the clients out to their
 // listeners.
 std::vector<Fd> listen_on_host(const Scenario& scenario) {
-  std::vector<Fd> listeners(1 + (scenario.traffic.connections / scenario.fleet.backends / connection_capacity()));
+  std::vector<Fd> listeners(first_processes(scenario));
   std::ranges::generate(listeners, [] { return listen_on_both_families(vip_port); });
   return listeners;
 }
@@ -94,8 +99,9 @@ Fd fork_for(std::vector<Fd> listeners) {
 // One of a chat server's processes.
 class ChatProcess {
  public:
-  ChatProcess(const RoleSetup& role, const Fd& listener, Duration gathering_time)
+  ChatProcess(const RoleSetup& role, const Fd& listener, Duration gathering_time, double logins_per_s)
       : role_(role),
+        logins_(logins_per_s, role.folder.begun()),
         listener_(listener),
         address_(own_address()),
         signature_(signature_of(role.index, address_)),
@@ -108,12 +114,13 @@ class ChatProcess {
   // Returns only in a new process, which it forks to share the listener when this one is first full.
   void serve() {
     for (bool forked = false;;) {
-      const std::span<const epoll_event> events = epoll_.wait(3600 * one_second);
+      const std::span<const epoll_event> events =
+          epoll_.wait(accepting_ || full() ? 3600 * one_second : std::max(login_wait(), one_millisecond));
       for (const epoll_event& event : events) __builtin_prefetch(clients_.data() + event.data.u64);
       for (const epoll_event& event : events) handle(event.data.u64, event.events);
       if (records_) records_->flush();
-      if (accepting_ == full()) {
-        accepting_ = !full();
+      if (accepting_ != has_room()) {
+        accepting_ = !accepting_;
         epoll_.change(listener_, accepting_ ? uint32_t{EPOLLIN} : 0, listener_.get());
       }
       if (full() && !std::exchange(forked, true) && is_new_process()) return;
@@ -129,10 +136,12 @@ class ChatProcess {
   };
 
   [[nodiscard]] bool full() const { return held_ >= capacity_; }
+  [[nodiscard]] Micros login_wait() const { return logins_.wait(micros(role_.clock.now())); }
+  [[nodiscard]] bool has_room() const { return !full() && login_wait() == 0; }
 
   void handle(size_t descriptor, uint32_t events) {
     if (std::cmp_equal(descriptor, listener_.get())) {
-      for (int accepted = 0; accepted < accepts_per_turn && !full() && accept_one();) ++accepted;
+      for (int accepted = 0; accepted < accepts_per_turn && has_room() && accept_one();) ++accepted;
     } else if (Client& client = clients_[descriptor]; client.socket) {
       if (const auto ending = answer(client, events)) {
         note(client, *ending);
@@ -154,6 +163,7 @@ class ChatProcess {
     epoll_.add(socket, readable, descriptor);
     clients_.resize(std::max(clients_.size(), descriptor + 1));
     ++held_;
+    logins_.note_login(micros(role_.clock.now()));
     note(clients_[descriptor] = Client{std::move(socket), flow}, ServerEvent::Kind::accepted);
     return true;
   }
@@ -181,6 +191,7 @@ class ChatProcess {
   }
 
   const RoleSetup& role_;
+  LoginPace logins_;
   const Fd& listener_;
   uint32_t address_;
   std::string signature_;
@@ -199,7 +210,9 @@ int run_chat(const RoleSetup& role) {
   const Scenario scenario = load_scenario(role.folder.scenario(), role.plan.scale);
   const Fd listener =
       fork_for(scenario.fleet.endpoints != 0 ? listen_in_endpoints(role, scenario.fleet) : listen_on_host(scenario));
-  for (;;) ChatProcess(role, listener, role.plan.ends_gathering(scenario.traffic)).serve();
+  const size_t processes = scenario.fleet.endpoints != 0 ? scenario.fleet.endpoints : first_processes(scenario);
+  const double logins_per_s = scenario.fleet.logins_per_s / static_cast<double>(processes);
+  for (;;) ChatProcess(role, listener, role.plan.ends_gathering(scenario.traffic), logins_per_s).serve();
 }
 
 }  // namespace hover::lab

@@ -208,7 +208,7 @@ void Crowd::inspect(Client& client) {
   const std::optional<double> patience_s = scenario_.traffic.patience_s;
   const Micros patience = patience_s && !check_began_at_ ? micros(*patience_s) : client_patience;
   if (client.state == State::off) {
-    if (phase_ != RunPhase::final_check) dial(client);
+    if (phase_ != RunPhase::final_check && present >= client.redial_at) dial(client);
   } else if (client.state == State::connecting) {
     if (present - client.call.at > client_patience) end(client, Ending::never_connected);
   } else if (client.state == State::open && static_cast<size_t>(&client - clients_.data()) < asked_) {
@@ -377,6 +377,11 @@ void Crowd::end(Client& client, Ending ending) {
   }
   client.line.socket = Fd();
   client.state = State::off;
+  if (const auto [least, most] = scenario_.traffic.backoff_s;
+      most > 0 && ending != Ending::hung_up && ending != Ending::vanished) {
+    client.redial_at = now() + micros(std::lerp(least, most, random_.fraction()));
+    return;
+  }
   // A client that was refused tries again at the next sweep, so that it cannot spin.
   if (phase_ != RunPhase::final_check && ending != Ending::never_connected) {
     dial(client, ending == Ending::vanished ? client.call.flow : 0);

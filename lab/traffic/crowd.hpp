@@ -89,6 +89,7 @@ class Crowd {
     std::vector<FlowId> ended;  // Its connections that still lack a Comeback.
     Micros last_due = 0;
     Micros busy_since = 0;
+    Micros redial_at = 0;
     Call call{};
     Conversation conversation;
     std::string unsent;

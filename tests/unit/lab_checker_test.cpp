@@ -571,6 +571,39 @@ TEST_F(Checker, AClientIsOfflineFromItsBackendsDeathUntilItIsBackOrTheRunEnds) {
   EXPECT_EQ(report().offline_ms.max, 91'000);
 }
 
+TEST_F(Checker, TimeOfflineIsJudgedAgainstTheScenariosLimits) {
+  fact(10, FactKind::killed, backend(0));
+  fact(12, FactKind::requested, backend(0), ChangeKind::remove).forced = true;
+  evidence.comebacks = ByFlow<Comeback>({{micros(14.0), call(1, 13, 0, Ending::reset)}});
+  scenario.limits = {.offline_ms = 4'000, .after_removal_ms = 2'000};
+  EXPECT_THAT(report().broken_promises, testing::IsEmpty());
+  scenario.limits = {.offline_ms = 3'900};
+  expect_failure("offline_ms");
+  scenario.limits = {.after_removal_ms = 1'900};
+  expect_failure("after_removal_ms");
+}
+
+TEST_F(Checker, AClientMustComeBackOnceItsBackendIsRemovedButNotBefore) {
+  fact(10, FactKind::killed, backend(0));
+  call(1, 100.5, 0, Ending::reset);
+  EXPECT_EQ(report().never_back, 0);
+  fact(20, FactKind::requested, backend(0), ChangeKind::remove).forced = true;
+  fact(20.1, FactKind::acknowledged, backend(0), ChangeKind::remove);
+  listed.erase(0);
+  expect_failure("never_back");
+}
+
+TEST_F(Checker, TheEvictionOfADeadBackendIsNoLostChangeAndItsClientsMustComeBack) {
+  scenario.fleet.settings = {"--evict-silent-after-s", "5"};
+  listed.erase(0);
+  fact(200, FactKind::evicted, backend(0));
+  expect_failure("lost_changes");
+  fact(10, FactKind::killed, backend(0));
+  EXPECT_THAT(report().broken_promises, testing::IsEmpty());
+  call(1, 100.5, 0, Ending::reset);
+  expect_failure("never_back");
+}
+
 TEST_F(Checker, SharesLeaveOutAnUnreachableBalancersSyns) {
   land(1, {3000, 3000, 3000});
   land(10, {3000, 0, 0}, 1);
