@@ -72,6 +72,21 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
+      # The least of the controllers' counts, since one of them may itself be cut off.
+      - alert: WindhoverClientsWaiting
+        expr: min(hover_controller_waiting_clients) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: >-
+            {{ printf "%.0f" $value }} clients wait on silent backends.
+            {{- with query "bottomk(1, hover_controller_unevicted_backends)" }}{{ with first . }}
+            Not evicted, since {{ .Labels.why }}. If those hosts are dead, run: {{ .Labels.command }}{{ end }}{{ end }}
+      - alert: WindhoverBackendEvicted
+        expr: max(hover_controller_evicted_backends) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} backends were evicted, and have not come back."}
       - alert: WindhoverBackendsUnhealthy
         expr: |
           min(sum by (instance) (hover_controller_unhealthy_backends))

@@ -187,7 +187,8 @@ void note_evicted(Lab& lab) {
   const boost::json::object status = lab.api->status().value_or(boost::json::object());
   if (!status.contains("silence")) return;
   for (const boost::json::value& text : status.at("silence").at("evicted").as_array()) {
-    const std::uint32_t address = parse_ipv4(text.as_string().c_str()).value().value;
+    const std::string name(text.as_string());  // An endpoint's begins with its host's address.
+    const std::uint32_t address = parse_ipv4(name.substr(0, name.find('/'))).value().value;
     lab.facts.note({.kind = FactKind::evicted, .node = host_at(address).value(), .address = address});
   }
 }

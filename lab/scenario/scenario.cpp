@@ -42,9 +42,9 @@ std::vector<std::string> read_options(const TomlValue& value) {
 }
 
 FleetPlan read_fleet(const TomlValue& value, double scale) {
-  const TomlTable table =
-      value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights", "drain_deadline_s", "ecmp",
-                   "hello_ms", "zones", "firewall", "max_connections", "settings", "services", "endpoints", "logins_per_s", "witness"});
+  const TomlTable table = value.table({"balancers", "backends", "spare_balancers", "spare_backends", "weights",
+                                       "drain_deadline_s", "ecmp", "hello_ms", "zones", "firewall", "max_connections",
+                                       "settings", "services", "endpoints", "logins_per_s", "witness"});
   const auto spares = [&](std::string_view key, int most) {
     const auto count = table.find(key);
     return count ? static_cast<int>(count->integer(0, most)) : 0;

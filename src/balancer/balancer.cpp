@@ -128,11 +128,13 @@ void Balancer::handle(const Received& message, Instant now, uint16_t port) {
                  [&](const PollAnswer& answer) {
                    if (!answer.is_early_page) hear_version(message, answer.version, false, now);
                    poller_.take(message, answer, now);
+                   if (const auto gate = poller_.member_at(from); gate && !answer.is_early_page)
+                     pacer_.hear(*gate, answer.status, now);
                  },
                  [&](const Query& query) { answer_query(message, query, now); },
                  [&](const Answers& answers) { take_answers(from, answers, now); },
-                 [&](const ListUpdates& wills) {
-                   if (wills.death_notice && poller_.member_at(from)) lookups_.take(from, *wills.death_notice, now);
+                 [&](const ListUpdates& updates) {
+                   if (updates.death_notice) hear_of_death(message, *updates.death_notice, now);
                  },
                  [](const auto& /*other*/) {},
              },
@@ -193,6 +195,13 @@ void Balancer::take_answers(Ipv4 from, const Answers& answers, Instant now) {
     clearing_.take(*gate, answer);
   }
   for (const Located& place : answers.located) lookups_.take(*gate, place);
+}
+
+void Balancer::hear_of_death(const Received& message, const DeathNotice& notice, Instant now) {
+  if (!poller_.member_at(message.from)) return;
+  lookups_.take(message.from, notice, now);
+  if (const auto pace = pacer_.take(message.from, notice, *exchange_.set(), now); pace && !catch_up_)
+    channel_.reply(message, ListUpdates{.pace = pace});
 }
 
 void Balancer::hear_greeting(const Received& message, const Greeting& greeting, Instant now) {
@@ -381,6 +390,7 @@ void Balancer::tick(Instant now) {
   if (exchange_.set()) shares_.tick(exchange_.set()->set.backends, poller_.interval(), now);
   lookups_.note_vouched(uplink_.vouched_at(exchange_.version()));
   lookups_.tick(paid, now);
+  pacer_.tick(now);
   clearing_.tick(now);
   for (const auto& [arrival, bytes] : early_syns_.tick(now)) take_syn(arrival, bytes, now);
   for (const auto& [arrival, bytes] : syn_search_.tick(paid, now)) offer_to_claimant(arrival, bytes);

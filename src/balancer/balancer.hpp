@@ -11,6 +11,7 @@
 #include "balancer/placement/syn_search.hpp"
 #include "balancer/placement/weights_in_force.hpp"
 #include "balancer/resets/clearing.hpp"
+#include "balancer/resets/reset_pacer.hpp"
 #include "balancer/uplink.hpp"
 #include "balancer/withdrawal/router_link.hpp"
 #include "balancer/withdrawal/withdrawal.hpp"
@@ -118,6 +119,7 @@ class Balancer {
   void hear_status(const Received& message, const Status& status, Instant now);
   void answer_query(const Received& message, const Query& query, Instant now);
   void take_answers(Ipv4 from, const Answers& answers, Instant now);
+  void hear_of_death(const Received& message, const DeathNotice& notice, Instant now);
   void hear_greeting(const Received& message, const Greeting& greeting, Instant now);
   void hear_version(const Received& message, const Version& version, bool vouched, Instant now);
   void follow_set(Instant now);
@@ -174,6 +176,7 @@ class Balancer {
   PathWatch paths_;
   Poller poller_;
   Lookups lookups_;
+  ResetPacer pacer_{view_.tables()};
   Clearing clearing_{view_.tables(), claims_, poller_, channel_};
   SynSearch syn_search_{view_.tables(), peers_, channel_, outbox_.drops};
   EarlySyns early_syns_{view_.tables(), claims_, poller_, outbox_.drops};

@@ -262,8 +262,9 @@ void Controller::handle_greeting(const Received& message, const Greeting& theirs
 
 void Controller::handle_answer(Ipv4 from, const PollAnswer& answer, Instant now) {
   gates_.handle(from, answer, now);
-  eviction_.hear(from);
-  for (const Ipv4 list_sender : answer.findings.value_or(GateFindings{}).list_senders) eviction_.hear(list_sender);
+  eviction_.hear(from, answer, now);
+  readmission_.hear(from, answer, now);
+  if (answer.findings) prompt_heir(from, *answer.findings);
   if (const ServedDoors news = gates_.take_door_news(from, now); !news.doors.empty())
     tell_controllers(Status{.served_doors = news});
 }
@@ -297,7 +298,7 @@ void Controller::tick(Instant now) {
     report_at_ = now + report_interval;
     introduce(now);
     renew_signature(now);
-    evict_silent(now);
+    evict_and_readmit(now);
     advance_removals(now);
     gates_.set_blocked(balancers_.blocked_gates(now));
     gates_.set_reach_is_told(balancers_.all_tell_reach(now));
@@ -339,6 +340,7 @@ void Controller::follow_store(Instant now) {
 void Controller::publish(Instant now) {
   settings_ = in_force(set().get(), config_);
   gates_.set_backends(set(), settings_, now);
+  readmission_.follow(*set(), now);
   balancers_.published(set()->version, now);
   controllers_.published(set()->version, now);
 }
@@ -372,10 +374,25 @@ bool Controller::is_of_living_boot(const DrainQuestion& question, Instant now) c
   return question.deadline_s == DrainQuestion::of_boot && !gates_.is_boot_over(question.gate, question.drain, now);
 }
 
-void Controller::evict_silent(Instant now) {
-  const Eviction::Outlook outlook{balancers_.may_be_running(now), gates_.resting_from(now)};
-  if (auto change = eviction_.tick(set(), outlook, now); change && has_quorum(now))
-    submit(no_answer, std::move(*change), now);
+void Controller::evict_and_readmit(Instant now) {
+  const Eviction::Outlook outlook{balancers_.may_be_running(now), readmission_.evicted_since(gates_.resting_from(now)),
+                                  has_quorum(now)};
+  for (Change& change : eviction_.tick(set(), outlook, now)) submit(no_answer, std::move(change), now);
+  gates_.set_sample_size(eviction_.sample_size());
+  for (const Ipv4 gate : readmission_.evicted()) gates_.hurry(gate);
+  if (!set() || !has_quorum(now)) return;
+  if (auto change = readmission_.tick(*set(), eviction_.heirs(), now)) submit(no_answer, std::move(*change), now);
+}
+
+// An heir asks about a silent gate only now and then, and perhaps a controller that has died with it.
+void Controller::prompt_heir(Ipv4 heir, const GateFindings& findings) {
+  const auto prompt = [&](Ipv4 gate) {
+    if (gates_.has_left(gate)) channel_.send(heir, ListUpdates{.has_left = gate});
+  };
+  std::ranges::for_each(findings.list_senders, prompt);
+  for (const SilentList& list : findings.silent_lists) {
+    if (list.untold != 0) prompt(list.gate);
+  }
 }
 
 // A store that is behind the fleet, or has copies to join in, may not know that a removal was called off.
@@ -461,6 +478,8 @@ FleetWitness Controller::witness(Instant now) const {
 FleetView Controller::view(Instant now) const {
   FleetView view{set(), gates_.view(now), balancers_.view(now), controllers_.view(now), true};
   view.services = settings_.services;
+  view.silence = eviction_.view(now);
+  view.silence.evicted = readmission_.evicted();
   view.doors = service_views(view, {view.services->front()}).front().doors;
   for (const auto& [line, at] : refusals_) view.refused_copies.push_back(line);
   const Greeting* first = nullptr;

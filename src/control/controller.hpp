@@ -9,6 +9,7 @@
 #include "control/health/eviction.hpp"
 #include "control/health/gate_watch.hpp"
 #include "control/health/node_watch.hpp"
+#include "control/health/readmission.hpp"
 #include "control/inspect/client_search.hpp"
 #include "control/inspect/explainer.hpp"
 #include "control/inspect/traffic_watch.hpp"
@@ -71,6 +72,7 @@ class Controller {
   // Starts a rebalance or keeps it going, unless there is a reason to refuse.
   std::variant<RebalanceProgress, Effect> rebalance(const RebalanceRequest& request, Instant now);
   [[nodiscard]] TrafficWatch& traffic() { return traffic_; }
+  [[nodiscard]] Eviction& eviction() { return eviction_; }  // For a witness.
 
   void handle_message(Ipv4 source, ByteView datagram, Instant now);
   void tick(Instant now);
@@ -124,7 +126,8 @@ class Controller {
   void greet_controllers(Instant now);
   void introduce(Instant now);
   [[nodiscard]] bool is_of_living_boot(const DrainQuestion& question, Instant now) const;
-  void evict_silent(Instant now);
+  void evict_and_readmit(Instant now);
+  void prompt_heir(Ipv4 heir, const GateFindings& findings);
   void advance_removals(Instant now);
   void begin_permit_signer_read(Instant now);
   void end_permit_signer_read(const Outcome& outcome, Instant now);
@@ -164,6 +167,7 @@ class Controller {
   TrafficWatch traffic_;
   PermitSigner permit_signer_;
   Eviction eviction_;
+  Readmission readmission_;
   ServiceRemovals removals_;
   Version permit_signer_needs_;      // The fleet's newest when the permit signer's read began.
   std::vector<Arrival> unsurveyed_;  // They came before this controller knew which backends serve.

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "control/health/silence_view.hpp"
 #include "fleet/base/time.hpp"
 #include "fleet/messages/messages.hpp"
 
@@ -68,6 +69,7 @@ struct FleetView {
   std::vector<DoorView> doors;              // The default service's.
   std::vector<std::string> refused_copies;  // A sentence about each that was lately offered, and is too old.
   SharedServices services = std::make_shared<Services>();
+  SilenceView silence;
 
   // Under balancing by load, how many backends that serve report none.
   [[nodiscard]] size_t loads_missing() const {

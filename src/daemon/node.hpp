@@ -23,6 +23,7 @@ struct NodeOptions {
   std::vector<std::filesystem::path> namespaces;  // For a gate: the folders in which its endpoints' may be.
   uint32_t endpoint_connections = 4096;           // Sizes each endpoint's tables.
   bool in_container = false;                      // These are an endpoint's, and `address` is its node's.
+  std::string witness;                            // For a controller: a program, or nothing.
 
   // This gate's own part of that. A BPF file system allows no dot in a name.
   [[nodiscard]] std::filesystem::path pins() const {

@@ -244,9 +244,15 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
     answer.findings = health_.findings(poll.readiness_probes);
     answer.findings->spared = paced_.spared();
     answer.findings->holds_drain = newcomer_.holds_drain();
-    answer.findings->list_senders = heir_.heard(GateFindings::max_list_senders);
+    heir_.describe(*answer.findings);
+    if (poll.sample_size != 0) answer.findings->sample = sample_clients(poll.sample_size, now);
   }
   channel_.reply(message, std::move(answer));
+}
+
+std::optional<ClientSample> Gate::sample_clients(size_t size, Instant now) {
+  if (sampler_.may_begin(now)) sampler_.begin(list_sender_.some_flows(size, remix(now.time_since_epoch() / 1us)), now);
+  return sampler_.result(now);
 }
 
 void Gate::take_notices(Instant now) {
@@ -257,6 +263,7 @@ void Gate::take_notices(Instant now) {
     // Backends are compared by what the balancers send them.
     const bool is_placed = is_new && notice.ending != Notice::Ending::unplaced;
     if (is_placed) ++stats_.status.opened;
+    if (is_new) intake_.note_opened(notice.flow);
     if (notice.kind == Notice::Kind::answered) {
       claims_.note_answered(notice.flow);
       drain_.note_answered(notice.flow);
@@ -318,12 +325,13 @@ Instant Gate::tick(Instant now) {
   list_sender_.tick(member_.set(), elapsed, now);
   member_.set_wants_every_change(list_sender_.wants_newer_set());
   heir_.tick(balancers_, elapsed, now);
+  intake_.tick(now);
   for (const Flow& flow : reminders_.take_dropped()) health_.note_dropped(flow);
   watch_replies(now);
   drain_.tick(now >= caught_up_at_ ? member_.close_until(now) : Instant::min(), elapsed, now);
   paced_.tick(elapsed, now);
   if (now >= caught_up_at_) service_closing_.tick(elapsed, now);
-  if (claims_.is_busy()) return now;
+  if (claims_.is_busy() || heir_.is_behind()) return now;
   if (std::ranges::any_of(reply_paths_, &ReplyPath::is_busy)) return now + closing_tick_interval;
   if (list_sender_.is_busy() || heir_.is_busy() || service_closing_.is_closing()) return now + closing_tick_interval;
   return now + (drain_.is_closing() || paced_.would_bunch_in(tick_interval) ? closing_tick_interval : tick_interval);
@@ -448,7 +456,8 @@ GateStatus Gate::status(Instant now) const {
           .exact_load = stats_.status.exact_load,
           .maybe_served = health_.maybe_served(),
           .answered = stats_.status.answered,
-          .doors_that_reply = health_.doors_that_reply()};
+          .doors_that_reply = health_.doors_that_reply(),
+          .intake = intake_.intake()};
 }
 
 void Gate::watch_replies(Instant now) {

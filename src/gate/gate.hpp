@@ -18,7 +18,9 @@
 #include "gate/placement/warming.hpp"
 #include "gate/reference_gate.hpp"
 #include "gate/reply_path.hpp"
+#include "gate/resets/client_sampler.hpp"
 #include "gate/resets/heir.hpp"
+#include "gate/resets/intake_meter.hpp"
 #include "gate/resets/list_sender.hpp"
 #include "gate/standing.hpp"
 
@@ -147,6 +149,7 @@ class Gate {
   void keep_room(Instant now);
   void answer_poll(const Received& message, const Poll& poll, Instant now);
   void answer_query(const Received& message, const Query& query);
+  [[nodiscard]] std::optional<ClientSample> sample_clients(size_t size, Instant now);
   void examine(Instant now);
   void watch_replies(Instant now);
   void call_balancers(Instant now);
@@ -182,6 +185,8 @@ class Gate {
   Warming warming_{tables_};
   ListSender list_sender_;
   Heir heir_;
+  IntakeMeter intake_{view_, host_};
+  ClientSampler sampler_{view_, host_};
   LimitSetter limit_setter_{tables_.connection_limit, tables_.bookings, tables_.crowding};
   std::array<ReplyPath, 2> reply_paths_;  // For IPv4, and for IPv6.
   absl::btree_set<Ipv4> balancers_;

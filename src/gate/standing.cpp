@@ -177,7 +177,7 @@ void Member::follow_set(Instant now) {
   seeker_.set_drain_date(latest_drain_date(exchange_.copies(), self_));
   is_closing_disputed_ = disputes_closing(exchange_.copies(), set);
   in_force_ = in_force(&set, config_);
-  if (found != nullptr && found->is_member()) pool_ = set.terms_of(entry.id).pool;
+  if (found != nullptr) pool_ = set.terms_of(entry.id).pool;
   spread_ = std::min<Duration>(found != nullptr ? set.terms_of(entry.id).spread_s * 1s : 0s, drain_deadline());
   unstored_ = true;
 }

@@ -51,6 +51,7 @@ struct ListRig {
       node.host.tables().self = node.address;
       boot(node);
     }
+    members->level = current_level;
     set = members;
   }
 
@@ -118,8 +119,9 @@ struct ListRig {
   bool has_quorum = true;
   std::set<Ipv4> removed;
   bool has_balancer = true;
-  std::set<uint32_t> redialled;  // Clients that a live gate has,
-  std::set<uint32_t> in_doubt;   // and those that a silent one claims.
+  std::optional<ResetPace> pace;  // What the balancer answers, unless it is one of 0.6.1.
+  std::set<uint32_t> redialled;   // Clients that a live gate has,
+  std::set<uint32_t> in_doubt;    // and those that a silent one claims.
   std::deque<Node> nodes;
   Node* displaced = nullptr;  // Another has taken its address, so it is heard but hears nothing.
   SharedSet set;
@@ -142,6 +144,9 @@ struct ListRig {
     const auto received = quorum.receive(from, bytes);
     if (const auto* question = received ? part_of(received->message, &Query::ask_reset_check) : nullptr)
       clear(from, *question);
+    if (const auto* notice = received ? part_of(received->message, &ListUpdates::death_notice) : nullptr;
+        notice != nullptr && pace)
+      quorum.send(from, ListUpdates{.pace = ResetPace{notice->list, pace->per_second, pace->has_partner}});
     const AskDrain* ask = received ? part_of(received->message, &Quorum::ask_drain) : nullptr;
     if (ask == nullptr || !has_quorum) return;
     const DrainQuestion& question = ask->question;

@@ -24,6 +24,8 @@ tests:
       # This controller is cut off, and believes the worst.
       - {series: 'hover_controller_quorum{instance="c2"}', values: 0x30}
       - {series: 'hover_controller_serving_backends{instance="c2",port="443",family="ipv6"}', values: 0x30}
+      - {series: 'hover_controller_waiting_clients{instance="c1"}', values: 0x30}
+      - {series: 'hover_controller_waiting_clients{instance="c2"}', values: 500000x30}
       - {series: 'hover_controller_unhealthy_backends{instance="c2",health="silent"}', values: 100x30}
       - {series: 'hover_gate_weight{instance="g1"}', values: 1x30}
       - {series: 'hover_gate_weight{instance="g2"}', values: 2x30}
@@ -116,6 +118,30 @@ tests:
           - {labels: '{alertname="WindhoverBalancerDetours",instance="b1"}', value: 1}
           - {labels: '{alertname="WindhoverBalancerBehind"}', value: 1}
           - {labels: '{alertname="WindhoverShareOff",instance="g3"}', value: 1}
+
+  - name: the page about silent backends says how many clients wait, why, and what to run
+    interval: 1m
+    input_series:
+      - {series: 'hover_controller_waiting_clients{instance="c1"}', values: 33000000x40}
+      - {series: 'hover_controller_evicted_backends{instance="c1"}', values: 2x40}
+      - series: >-
+          hover_controller_unevicted_backends{instance="c1",reason="off",why="eviction is off",command="hover backend
+          remove --force --zone=west"}
+        values: 600x40
+    alert_rule_test:
+      - alertname: WindhoverClientsWaiting
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: >-
+                33000000 clients wait on silent backends. Not evicted, since eviction is off. If those hosts are dead,
+                run: hover backend remove --force --zone=west
+      - alertname: WindhoverBackendEvicted
+        eval_time: 31m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "2 backends were evicted, and have not come back."}
 
   - name: no router sends to a ready balancer
     interval: 1m

@@ -63,6 +63,54 @@ TEST_F(Heirs, EachClientIsToldFourTimesInTwentySecondsEach) {
   EXPECT_EQ(nodes[2].process->heir.told() + nodes[4].process->heir.told(), 16'000);
 }
 
+TEST_F(Heirs, TheyKeepTheBalancersPace) {
+  fill(4000);
+  pace = {.per_second = 1000, .has_partner = true};
+  crash_and_remove();
+  ASSERT_GT(told_within(2s), 0);
+  EXPECT_NEAR(told_within(1s), 2 * 1000, 50);
+  pace->per_second = 1;
+  std::ignore = told_within(200ms);
+  EXPECT_LE(told_within(5s), 12);
+}
+
+TEST_F(Heirs, OneThatIsAloneGoesStraightOnToTheOtherHalf) {
+  fill(1000);
+  pace = {.per_second = 5000};
+  crash_and_remove();
+  nodes[2].process.reset();
+  EXPECT_EQ(told_within(3s), 1000);
+}
+
+TEST_F(Heirs, AControllersHintCutsTheWaitShortButProvesNothing) {
+  fill(100);
+  pace = {.per_second = 5000, .has_partner = true};
+  const auto hint = [&] {
+    for (const Node& node : nodes) quorum.send(node.address, ListUpdates{.has_left = first.address});
+  };
+  first.process.reset();
+  hint();
+  EXPECT_EQ(told_within(61s), 0);
+  removed.insert(first.address);
+  hint();
+  EXPECT_EQ(told_within(150ms), 100);
+}
+
+TEST_F(Heirs, ADenseListGoesInPartsToMoreHeirsAndNoLineIsLostOnTheWay) {
+  constexpr uint32_t clients = 140'000;
+  fill(100'000);
+  pass(3s);
+  ASSERT_EQ(first.process->list_sender.heirs(), 2);
+  for (uint32_t client = 100'000; client < clients; ++client) open(first, client, number_of(client));
+  pass(6s);
+  ASSERT_EQ(first.process->list_sender.heirs(), 2);
+  pace = {.per_second = 100'000, .has_partner = true};
+  crash_and_remove();
+  EXPECT_EQ(told_within(3700ms), clients);
+  EXPECT_EQ(
+      std::ranges::count_if(nodes, [](const Node& node) { return node.process && node.process->heir.told() != 0; }), 4);
+}
+
 TEST_F(Heirs, ARebootEndsABoot) {
   fill(100);
   boot(first);

@@ -141,7 +141,7 @@ class Lookups {
   const Peers& peers_;
   Channel& channel_;
   Outbox& outbox_;
-  DeathNotices death_notices_{channel_};
+  DeathNotices death_notices_{channel_, view_.tables().key};
   FormerPorts former_ports_{view_.tables(), claims_, poller_};
   PendingMap pending_;
   Questions questions_{poller_};

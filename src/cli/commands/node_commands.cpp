@@ -20,6 +20,7 @@ struct NodeFlags {
   std::string pin_dir;
   std::vector<std::string> namespaces;
   unsigned endpoint_connections = NodeOptions().endpoint_connections;
+  std::string witness;
   bool bootstrap = false;
 
   [[nodiscard]] NodeOptions options() const {
@@ -33,7 +34,8 @@ struct NodeFlags {
             .on_drain = on_drain,
             .pin_dir = pin_dir,
             .namespaces = {namespaces.begin(), namespaces.end()},
-            .endpoint_connections = endpoint_connections};
+            .endpoint_connections = endpoint_connections,
+            .witness = witness};
   }
 };
 
@@ -100,6 +102,11 @@ void add_node_commands(CLI::App& app) {
   CLI::App& controller = add_node_command(app, "controller", "Serve the API, and run a member of etcd", *flags);
   controller.add_flag("--bootstrap", flags->bootstrap,
                       "Found a new control plane, without waiting for controllers that are gone");
+  controller
+      .add_option("--witness", flags->witness,
+                  "Run this with a silent backend's address, and evict the backend if it prints \"off\"")
+      ->type_name("PROGRAM")
+      ->envname("HOVER_WITNESS");
   controller.callback([flags] {
     const LogQueue log;
     run_controller(flags->options(), KeyFolder(flags->config), flags->bootstrap);

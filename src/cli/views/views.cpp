@@ -97,6 +97,25 @@ std::string of_pools(const json::value& pools) {
   return " of the pool " + some_of(json::value_to<std::vector<std::string>>(pools));
 }
 
+std::string silence_text(const json::value& silence) {
+  if (silence.is_null()) return "";
+  const auto names = [&](const char* list) {
+    return some_of(json::value_to<std::vector<std::string>>(silence.at(list)));
+  };
+  std::string text;
+  if (!names("backends").empty()) {
+    text += fmt::format("SILENT: {} clients wait on {}. Not evicted, since {}{}.\n  If those hosts are dead, run: {}\n",
+                        cell(silence.at("waiting_clients")), names("backends"), cell(silence.at("why")),
+                        silence.at("witness") == true ? ", and the witness has not found them off" : "",
+                        cell(silence.at("command")));
+  }
+  if (!names("evicted").empty()) text += fmt::format("EVICTED: {}. Each returns when it serves.\n", names("evicted"));
+  if (silence.at("untold_clients") != 0)
+    text +=
+        fmt::format("Clients of removed backends that have yet to be reset: {}.\n", cell(silence.at("untold_clients")));
+  return text;
+}
+
 // What a join of two histories has left for an operator to look at.
 std::string joined_text(const json::value& joined) {
   if (joined.is_null()) return "";
@@ -184,7 +203,7 @@ std::string status_view(const json::object& status) {
     text += fmt::format("Backends that report no load, and so are balanced by connections: {}.\n", cell(missing));
   if (const json::value why = field(status, "changes_wait"); why.is_string())
     text += fmt::format("CHANGES WAIT: {}.\n", why.get_string().c_str());
-  text += joined_text(field(status, "joined"));
+  text += silence_text(field(status, "silence")) + joined_text(field(status, "joined"));
   text += releases_text(status.at("backends").as_array()) + upgrade_text(field(status, "upgrade_finished")) + "\n";
   text += table_of(status.at("controllers").as_array(), {{"CONTROLLER", "address"},
                                                          {"UP", "up"},

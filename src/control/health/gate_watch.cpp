@@ -390,6 +390,11 @@ bool GateWatch::may_be_closing(Ipv4 address, Instant by, Instant now) const {
   return !gate->status || gate->status->applied < gate->narrowing->concerns;
 }
 
+bool GateWatch::has_left(Ipv4 address) const {
+  const Gate* gate = find(address);
+  return gate != nullptr && !gate->backend.is_member();
+}
+
 bool GateWatch::is_boot_over(Ipv4 address, uint64_t life, Instant now) const {
   const Gate* gate = find(address);
   return gate != nullptr && (!gate->backend.is_member() || gate->boots.is_over(life, now));
@@ -452,6 +457,7 @@ void GateWatch::poll(Gate& gate, Instant now) {
   Poll poll = poll_for(*set_, gate.backend);
   poll.serial = ++gate.polled;
   poll.is_controllers = true;
+  poll.sample_size = gate.backend.is_member() ? sample_size_ : 0;
   poll.sealing = gate.sealing;
   poll.readiness_probes = gate.readiness_probes.asked();
   if (index_of(gate.backend.id) < bounds_.size()) poll.bound = bounds_[index_of(gate.backend.id)];

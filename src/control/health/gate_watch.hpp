@@ -36,6 +36,8 @@ class GateWatch {
 
   // What polls are to tell the gates, by id.
   void set_bounds(std::vector<uint32_t> bounds) { bounds_ = std::move(bounds); }
+  // As in Poll.
+  void set_sample_size(uint16_t size) { sample_size_ = size; }
 
   // What an earlier process knew at `at`. It applies to the first set.
   void recall(SavedObservations saved_observations, Instant at) { recalled_ = {std::move(saved_observations), at}; }
@@ -59,6 +61,7 @@ class GateWatch {
   [[nodiscard]] bool was_narrowed_by(Ipv4 address, uint64_t counter) const;
   // Whether the gate may still be closing connections on a word that its permit scope had ceased to allow by `by`.
   [[nodiscard]] bool may_be_closing(Ipv4 address, Instant by, Instant now) const;
+  [[nodiscard]] bool has_left(Ipv4 address) const;
   // Whether the backend has left the set, or has booted again since the boot `life`.
   [[nodiscard]] bool is_boot_over(Ipv4 address, uint64_t life, Instant now) const;
   // When it last answered, unless it has since missed enough polls to be thought silent.
@@ -182,6 +185,7 @@ class GateWatch {
   absl::flat_hash_set<Ipv4> blocked_;
   bool reach_is_told_ = false;
   std::vector<uint32_t> bounds_;
+  uint16_t sample_size_ = 0;
   std::pair<SavedObservations, Instant> recalled_;
   SharedSet set_;
   absl::btree_map<uint64_t, Digest> contents_;  // Of the latest versions of its epoch, by counter.

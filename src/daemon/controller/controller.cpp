@@ -65,6 +65,8 @@ void reload(const NodeOptions& options, const KeyFolder& folder, ControllerKeys&
 void run_controller(const NodeOptions& options, const KeyFolder& keys, bool bootstrap) {
   const Signals signals;
   require_listed(options);
+  std::optional<Witness> witness;
+  if (!options.witness.empty()) witness.emplace(options.witness);
   ControllerKeys running = fit_keys(options.load_keys(), keys, nullptr);
   const NodeKeys node_keys = running.node;
   std::vector<Token> tokens = read_tokens(keys.tokens());
@@ -81,6 +83,7 @@ void run_controller(const NodeOptions& options, const KeyFolder& keys, bool boot
       {options.address, options.fleet, running.node, running.signing, random_seed()},
       {{options.address, options.fleet.controllers, bootstrap, random_seed(), copy_key}, folder.load(copy_key)}, socket,
       options.state_dir);
+  if (witness) loop.set_witness(std::move(*witness));
   ReplicaHost host({.address = options.address,
                     .controllers = options.fleet.controllers,
                     .state_dir = options.state_dir,

@@ -94,6 +94,7 @@ void ControllerLoop::turn(ReplicaHost& store) {
   const Instant time = now();  // No earlier, or a stall would be added to the age of a drain that a message tells of.
   for (const Job& job : jobs) job(controller_, time);
   for (size_t i = 0; i < count; ++i) controller_.handle_message(incoming_.source(i), incoming_.bytes(i), time);
+  if (witness_) witness_->tend(controller_.eviction(), time);
   controller_.tick(time);
   store.serve(controller_, time);
   notice_settings();

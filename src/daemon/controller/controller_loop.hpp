@@ -6,6 +6,7 @@
 #include "control/controller.hpp"
 #include "daemon/controller/store/replica_host.hpp"
 #include "daemon/controller/store/saved_observations_file.hpp"
+#include "daemon/controller/witness.hpp"
 #include "daemon/metrics.hpp"
 #include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
@@ -33,6 +34,7 @@ class ControllerLoop {
 
   // Only between calls of run().
   void set_keys(const NodeKeys& keys, const SigningKey& signing);
+  void set_witness(Witness witness) { witness_ = std::move(witness); }
 
   // Returns when a signal comes. Throws Error if the store holds what this version cannot read.
   Signals::Request run(const Signals& signals, ReplicaHost& store);
@@ -52,6 +54,7 @@ class ControllerLoop {
   ReceiveBatch incoming_;
   SendBatch outgoing_{socket_};
   MetricsServer metrics_;
+  std::optional<Witness> witness_;
   Instant news_at_;
   Ticket last_ticket_ = 0;
   absl::flat_hash_map<Ticket, Reader> readers_;

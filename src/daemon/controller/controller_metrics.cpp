@@ -49,6 +49,16 @@ void describe_joins(Metrics& metrics, const FleetView& view) {
                 view.refused_copies.size());
 }
 
+void describe_silence(Metrics& metrics, const SilenceView& view) {
+  metrics.gauge("waiting_clients", "Clients of the members that no node hears.", view.waiting_clients);
+  metrics.gauge("untold_clients", "Clients of removed backends that have yet to be reset.", view.untold_clients);
+  metrics.gauge("evicted_backends", "Backends that were evicted, and return when they serve.", view.evicted.size());
+  if (view.hold == Hold::none) return;
+  metrics.gauge("unevicted_backends", "Members that no node hears, with why they stay and what removes them.",
+                view.silent.size(),
+                {{"reason", to_string(view.hold)}, {"why", explain(view.hold)}, {"command", view.command}});
+}
+
 void describe_doors(Metrics& metrics, const std::vector<DoorView>& doors) {
   for (const auto& [door, serving] : doors) {
     metrics.gauge("serving_backends", "Active backends that serve a port in a family.", serving,
@@ -119,6 +129,7 @@ void describe(Metrics& metrics, const Controller& controller, Instant now) {
   metrics.gauge("balances_by_load", "Whether shares follow load, and not the weights alone.",
                 view.set && view.set->policy.balance != Balance::weight);
   describe_joins(metrics, view);
+  describe_silence(metrics, view.silence);
   describe_doors(metrics, view.doors);
   describe_services(metrics, view);
   describe_balancers(metrics, view.balancers);

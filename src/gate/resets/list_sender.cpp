@@ -232,7 +232,7 @@ void ListSender::tick(const SharedSet& set, Duration elapsed, Instant now) {
   connections_.tick(elapsed, now);
   follow_connections();
   is_busy_ = connections_.is_busy() || placed_ < places_.size();
-  if (!set || !set->copy) return;
+  if (!set) return;
   // Balancers relay nothing for a backend that has left, not even its resets. So it falls silent, and its heirs act.
   const Backend* self = set->set.find(channel_.address());
   is_mute_ = (self == nullptr || !self->is_member()) && (is_mute_ || host_.reply_ways().has_relays());

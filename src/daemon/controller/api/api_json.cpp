@@ -183,6 +183,17 @@ json::object joined_json(const FleetView& view) {
           {"refused_copies", list_of(view.refused_copies, text_json)}};
 }
 
+json::object silence_json(const SilenceView& view) {
+  return {{"backends", list_of(view.silent, address_json)},
+          {"waiting_clients", view.waiting_clients},
+          {"hold", known_if(view.hold != Hold::none, to_string(view.hold))},
+          {"why", known_if(view.hold != Hold::none, explain(view.hold))},
+          {"witness", view.has_witness},
+          {"command", text_json(view.command)},
+          {"evicted", list_of(view.evicted, address_json)},
+          {"untold_clients", view.untold_clients}};
+}
+
 json::object log_entry_json(const LogEntry& entry) {
   const auto time = static_cast<std::time_t>(entry.unix_seconds);
   const Op op = entry.op == Op::stamps && !entry.effect.reason.empty() ? Op::settings : entry.op;
@@ -282,6 +293,7 @@ json::object status_json(const FleetView& view, bool stale, Ipv4 controller, Ipv
   object["loads_missing"] = view.loads_missing();
   object["totals"] = totals_json(view.backends);
   object["joined"] = joined_json(view);
+  object["silence"] = silence_json(view.silence);
   object["date"] = view.set->copy->records.latest().clock;
   return object;
 }
