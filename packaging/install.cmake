@@ -4,7 +4,7 @@ set(packaging ${CMAKE_CURRENT_LIST_DIR})
 
 install(TARGETS hover)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ ${packaging}/examples TYPE DOC)
-install(FILES ${packaging}/alerts.yml ${packaging}/bird.conf ${packaging}/gate-sysctl.conf
+install(FILES ${packaging}/alerts.yml ${packaging}/bird.conf ${packaging}/dashboard.json ${packaging}/gate-sysctl.conf
         ${packaging}/upgrade/going_back.sh
         DESTINATION ${CMAKE_INSTALL_DATADIR}/windhover)
 install(FILES ${packaging}/systemd/common.conf DESTINATION lib/systemd/system/windhover-.service.d)

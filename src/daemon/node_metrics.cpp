@@ -61,6 +61,16 @@ void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts
   metrics.gauge("connections", "Connections that it holds.", status.connections);
   metrics.gauge("handshakes", "Handshakes that have not finished.", status.handshakes);
   metrics.counter("opened_connections_total", "Handshakes that finished.", status.opened);
+  for (const auto& [service, turnover] : stats.turnover) {
+    metrics.counter("service_opened_connections_total", "Connections that opened, by service.", turnover.opened,
+                    {{"service", service}});
+  }
+  for (const auto& [service, turnover] : stats.turnover) {
+    for (size_t cause = 0; cause < Turnover::causes.size(); ++cause) {
+      metrics.counter("service_closed_connections_total", "Connections that ended, by service and cause.",
+                      turnover.closed.at(cause), {{"service", service}, {"cause", Turnover::causes.at(cause)}});
+    }
+  }
   metrics.counter("served_connections_total", "Of those, the ones that its server took up without delay.",
                   stats.served);
   for (const bool ipv6 : {false, true}) {

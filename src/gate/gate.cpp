@@ -263,7 +263,12 @@ void Gate::take_notices(Instant now) {
     // Backends are compared by what the balancers send them.
     const bool is_placed = is_new && notice.ending != Notice::Ending::unplaced;
     if (is_placed) ++stats_.status.opened;
-    if (is_new) intake_.note_opened(notice.flow);
+    if (is_new) {
+      intake_.note_opened(notice.flow);
+      turnover_.note_opened(notice.flow);
+    } else if (claims_.connections() < connections) {
+      turnover_.note_closed(notice, drain_.is_closing() || service_closing_.is_closing());
+    }
     if (notice.kind == Notice::Kind::answered) {
       claims_.note_answered(notice.flow);
       drain_.note_answered(notice.flow);
@@ -418,6 +423,7 @@ GateStats Gate::stats(Instant now) const {
   stats.heirs = list_sender_.heirs();
   stats.will_amendments = list_sender_.amendments_sent();
   stats.told_as_heir = heir_.told();
+  stats.turnover = turnover_.by_service(*member_.services(), tenancy_.doors());
   for (const ReplyPath& path : reply_paths_) stats.reply_probes += path.probes_sent();
   stats.reply_relays = {reply_paths_[0].relays(), reply_paths_[1].relays()};
   stats.drops = channel_.drops();

@@ -22,6 +22,7 @@
 #include "gate/resets/heir.hpp"
 #include "gate/resets/intake_meter.hpp"
 #include "gate/resets/list_sender.hpp"
+#include "gate/resets/turnover.hpp"
 #include "gate/standing.hpp"
 
 namespace hover {
@@ -45,6 +46,7 @@ struct GateStats {
   uint32_t heirs = 0;
   uint64_t will_amendments = 0;
   uint64_t told_as_heir = 0;
+  std::map<std::string, Turnover::Counts> turnover;  // By service.
   DropCounts drops;
 };
 
@@ -185,6 +187,7 @@ class Gate {
   Warming warming_{tables_};
   ListSender list_sender_;
   Heir heir_;
+  Turnover turnover_;
   IntakeMeter intake_{view_, host_};
   ClientSampler sampler_{view_, host_};
   LimitSetter limit_setter_{tables_.connection_limit, tables_.bookings, tables_.crowding};

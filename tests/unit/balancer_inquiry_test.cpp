@@ -259,7 +259,7 @@ TEST_F(Orphans, TheClaimantIsToldOnceEveryClaimantHasSaidNo) {
   EXPECT_EQ(asks_of(second), 1);
   EXPECT_EQ(total(&ScriptedGate::orphans), 1);
   ASSERT_EQ(gates[first].orphans.size(), 1);
-  EXPECT_EQ(encode(gates[first].orphans[0]), encode(Orphan{flow_of(packet), packet.seq, packet.ack}));
+  EXPECT_EQ(tagged::encode(gates[first].orphans[0]), tagged::encode(Orphan{flow_of(packet), packet.seq, packet.ack}));
   EXPECT_EQ(total(&ScriptedGate::packets), 0);
 }
 

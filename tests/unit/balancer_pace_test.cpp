@@ -111,6 +111,17 @@ TEST_F(Storm, SoTheyAreIfClientsWaitToRedial) {
   EXPECT_LT(longest_wait_s, 6);
 }
 
+TEST_F(Storm, ASecondDeathDuringTheRepeatsBeginsSlowlyAgain) {
+  survivors(std::vector<double>(6, 40));
+  EXPECT_LT(run(2400), 1.3 * 10);
+  for (int tick = 0; tick < 150; ++tick, now += 100ms) {
+    for (size_t gate = 1; gate <= servers.size(); ++gate) pacer.hear(backend_id(gate), {.accepting = true}, now);
+    ASSERT_TRUE(pacer.take({1}, {.list = 1, .untold = 100, .is_repeating = true, .wants_pace = true}, set, now));
+  }
+  EXPECT_LT(run(2400), 1.3 * 10);
+  EXPECT_LT(longest_wait_s, 3);
+}
+
 TEST_F(Storm, TheSlowestOfAFewSetsThePace) {
   survivors({100, 200, 200, 200});
   EXPECT_LT(run(12'000), 1.3 * 30);

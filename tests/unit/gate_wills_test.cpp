@@ -235,6 +235,9 @@ TEST_F(Heirs, ASpeakerNeedsItsLinesNumbersOrEveryMembersNo) {
   EXPECT_FALSE(is_answered({own.flow, own.seq + 20'000, own.ack}));
   EXPECT_TRUE(is_answered({own.flow, own.seq, own.ack + 20'000, 0, true}));
   EXPECT_FALSE(is_answered({flow_of(1), own.seq, own.ack, 0, true}));
+  EXPECT_TRUE(is_answered({flow_of(1), own.seq, own.ack, 0, true, backend_id(0)}));
+  EXPECT_FALSE(is_answered({flow_of(1), own.seq, own.ack, 0, true, backend_id(1)}));
+  EXPECT_FALSE(is_answered({flow_of(1), own.seq, own.ack, 0, false, backend_id(0)}));
 }
 
 }  // namespace

@@ -199,6 +199,7 @@ bool Lookups::refer_to_heirs(Inquiry& inquiry, bool is_proved) {
   bool has_heirs = false;
   for (const Candidate& one : inquiry.candidates()) {
     if (!one.has_evidence() || !death_notices_.has_heirs(one.gate)) continue;
+    orphan.tracked_to = is_proved && one.tracked ? std::optional(one.gate) : std::nullopt;
     death_notices_.refer(one.gate, orphan);
     has_heirs = true;
   }

@@ -81,7 +81,9 @@ void ResetPacer::review(const std::string& name, Pool& pool, const SignedSet& se
   RedialRate::Reading reading = read_jobs(pool, std::max(survivors, 1.0), now);
   pool.per_second.reset();
   if (samples.empty()) return;
-  if (!pool.rate || now > pool.busy_at + storm_ends_after) {
+  // Repeats fill no queues, so their rate says nothing of what the servers can take.
+  const bool was_repeating = std::exchange(pool.is_repeating, reading.is_repeating);
+  if (!pool.rate || now > pool.busy_at + storm_ends_after || (was_repeating && !reading.is_repeating)) {
     pool.rate.emplace(now);
     pool.best_accepted = 0;
   }

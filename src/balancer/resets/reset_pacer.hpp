@@ -42,6 +42,7 @@ class ResetPacer {
     Jobs jobs;
     double weight = 0;  // Of them all.
     std::optional<RedialRate> rate;
+    bool is_repeating = false;
     Instant busy_at = Instant::min();
     Instant reviewed_at = Instant::min();
     std::optional<double> per_second;  // For all its survivors, if it has any.

@@ -66,7 +66,8 @@ struct Orphan {
   uint32_t seq = 0;
   uint32_t ack = 0;
   uint32_t timestamp_echo = 0;
-  bool tracked = false;  // The gate once told this balancer that it owned the connection.
+  bool tracked = false;                 // The gate once told this balancer that it owned the connection.
+  std::optional<BackendId> tracked_to;  // For an heir, to which `tracked` says only that every member has denied it.
 
   static void fields(auto& self, auto& field) {
     field(1, self.flow);
@@ -74,6 +75,7 @@ struct Orphan {
     field.fixed(3, self.ack);
     field.fixed(4, self.timestamp_echo);
     field(5, self.tracked);
+    field(110, self.tracked_to);
   }
 };
 

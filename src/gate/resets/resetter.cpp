@@ -54,7 +54,7 @@ void Resetter::take(const Orphan& orphan, FlowHash hash) {
   if (line && fits(lines_[*line], orphan, is_stamped)) {
     lines_.correct(*line, orphan);
     if (plan_.hear(*line) == ResetPlan::Answer::later) return;
-  } else if (!orphan.tracked || (!line && !is_stamped)) {
+  } else if (!orphan.tracked || (!line && !is_stamped && orphan.tracked_to != notice_.id)) {
     return;
   }
   if (speakers_.size() < most_speakers) speakers_.push_back({orphan.flow, orphan.ack});

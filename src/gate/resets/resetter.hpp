@@ -27,7 +27,8 @@ class Resetter {
   Resetter(Means& means, const ConnectionList& terms, HeldLines& lines, uint64_t secret, Instant now);
 
   // A segment that no live gate owns. Its client is reset if it fits a line. If it is `tracked`, every member has
-  // denied it, and the boot's stamp or a line's 5-tuple is enough.
+  // denied it, and a line's 5-tuple, the boot's stamp or a balancer's entry is enough. So those that the backend
+  // accepted in its last moments are reset too.
   void take(const Orphan& orphan, FlowHash hash);
   void take(const ResetCheck& answer) { checks_.take(answer); }
   void take(const ResetPace& pace, Instant now);

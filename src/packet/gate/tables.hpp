@@ -57,9 +57,11 @@ struct Notice {
   // How the server ended the connection.
   enum class Ending : uint8_t {
     other,
-    hung_up,   // Without having sent a byte.
-    unused,    // Likewise, but the client had closed first, and had sent none either.
-    unplaced,  // Only with `opened`: it came round the gate, as a container's call does.
+    hung_up,       // Without having sent a byte.
+    unused,        // Likewise, but the client had closed first, and had sent none either.
+    unplaced,      // Only with `opened`: it came round the gate, as a container's call does.
+    server_first,  // After sending something, and before the client had closed.
+    client_first,  // Likewise, but after it had.
   };
 
   Flow flow;

@@ -43,7 +43,7 @@ HOVER_INLINE Address read_flow(const sock* socket, Flow& flow) {
   return address_at(HOVER_FIELD(&common->skc_v6_rcv_saddr));
 }
 
-HOVER_INLINE void note_closing(const sock* socket) {
+HOVER_INLINE void note_closing(const sock* socket, bool was_established) {
   const auto* tables = find_tables();
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   if (tables == nullptr || tables->is_abandoned() || tcp == nullptr) return;
@@ -56,7 +56,9 @@ HOVER_INLINE void note_closing(const sock* socket) {
     // One that was timing out is off the list already, but the process still counts it.
     const bool was_unanswered =
         HOVER_FIELD(tcp->inet_conn.icsk_retransmits) != 0 || HOVER_FIELD(tcp->inet_conn.icsk_probes_out) != 0;
-    if (end_life(hash) || was_unanswered) notify(Notice::Kind::ended, flow, {});
+    // A client's RST has ended its life already. A server's abort is seen here first, before its RST leaves.
+    const auto ending = was_established && !was_unanswered ? Notice::Ending::server_first : Notice::Ending::other;
+    if (end_life(hash) || was_unanswered) notify(Notice::Kind::ended, flow, {}, ending);
     return;
   }
   // A listed flow has its splice already, which a socket that has seen no packet may lack.
@@ -64,14 +66,14 @@ HOVER_INLINE void note_closing(const sock* socket) {
     list_as_living(hash, call<Splice*>(BPF_FUNC_sk_storage_get, &hover_splices_1, tcp, 0ULL, 0ULL));
 }
 
-HOVER_INLINE void note_if_ours(const sock* socket) {
+HOVER_INLINE void note_if_ours(const sock* socket, bool was_established) {
   const net* host = HOVER_FIELD(reinterpret_cast<const sock_common*>(socket)->skc_net.net);
 #ifdef HOVER_ENDPOINTS
   if (enter_slot(HOVER_FIELD(host->net_cookie)) != Entry::entered) return;
-  note_closing(socket);
+  note_closing(socket, was_established);
   leave_slot();
 #else
-  if (HOVER_FIELD(host->net_cookie) == own_namespace) note_closing(socket);
+  if (HOVER_FIELD(host->net_cookie) == own_namespace) note_closing(socket, was_established);
 #endif
 }
 
@@ -84,6 +86,7 @@ extern "C" [[gnu::section("tp_btf/inet_sock_set_state")]] int hover_gate_shut(co
   const auto* change = reinterpret_cast<const hover::StateChange*>(arguments);
   const bool was_connected =
       change->from != BPF_TCP_CLOSE && change->from != BPF_TCP_LISTEN && change->from != BPF_TCP_SYN_RECV;
-  if (change->to == BPF_TCP_CLOSE && was_connected) hover::note_if_ours(change->socket);
+  if (change->to == BPF_TCP_CLOSE && was_connected)
+    hover::note_if_ours(change->socket, change->from == BPF_TCP_ESTABLISHED);
   return 0;
 }

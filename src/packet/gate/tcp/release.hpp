@@ -46,7 +46,8 @@ struct Release {
 
 // For a segment of a socket that may end.
 HOVER_INLINE Notice::Ending ending_of(const SocketView& socket, const Packet& packet) {
-  if (packet.seq + packet.payload_size() != socket.own_isn() + 1) return Notice::Ending::other;
+  if (packet.seq + packet.payload_size() != socket.own_isn() + 1)
+    return socket.finished ? Notice::Ending::server_first : Notice::Ending::client_first;
   const bool had_only_a_fin = !socket.finished && socket.bytes_received == 1;
   return had_only_a_fin ? Notice::Ending::unused : Notice::Ending::hung_up;
 }
