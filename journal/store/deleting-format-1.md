@@ -41,6 +41,10 @@ We expected many failures from about 330 tests that had never run on format 2. N
 The import of a state folder now adds the million that 0.5.0 would have skipped. We did not do the same for backups: a store that 0.6.1 has imported has the bare counters, and an old backup would then overrule it.
 The price is that such a store's requests beat even a later backup's, if its disk is an old one.
 
+**One check had been empty.** The simulation must catch a controller that is cut off and is told that nothing has changed. It did so in 3 seeds of 300, all of them in format 1, and in none of 2,000 once those were gone.
+In format 2 the sabotage did nothing. The cut left the controllers a true quorum, and a replayed answer came 3 s late, when its permit had already lapsed. With the controllers cut from each other and prompt replays, 90 seeds of 300 catch it.
+With the same cuts and late replays none closes a connection early, so the cuts alone do not set the checker off.
+
 ## Traps
 
 - Our first golden state folders held the wrong store. We killed etcd just after the transaction, which was then only in its log, and the reader rightly ignores a write that does not follow the chain.

@@ -115,7 +115,8 @@ void ControllerNode::write(replication::DiskWrite write) {
 
 void ControllerNode::ask(ControllerNode& peer, const replication::Question& question, Duration waited) {
   const bool is_linked = world.network.joins(address(), peer.address());
-  if (!is_linked && waited < syn_timeout)
+  const bool replays = !is_linked && world.plan.sabotage == Sabotage::lone_controller;
+  if (!is_linked && !replays && waited < syn_timeout)
     return after(syn_timeout, [this, &peer, question] { ask(peer, question, syn_timeout); });
 
   using Report = replication::Report;
@@ -123,10 +124,14 @@ void ControllerNode::ask(ControllerNode& peer, const replication::Question& ques
   const auto end = [this, to = peer.address(), is_over](const std::optional<Report>& report) {
     if (std::exchange(*is_over, true)) return;
     if (report || world.plan.sabotage != Sabotage::lone_controller) last_reports_[to] = report;
+    if (!report && last_reports_[to]) {  // Its clocks would give a replay away.
+      last_reports_[to]->steady_ms = 0;
+      last_reports_[to]->reckoned_ms.clear();
+    }
     replica().handle_report(to, last_reports_[to], clock.now());
     turn();
   };
-  after(is_linked && !peer.is_up() ? stream_delay() : peer_timeout - waited, [end] { end(std::nullopt); });
+  after(replays || (is_linked && !peer.is_up()) ? stream_delay() : peer_timeout - waited, [end] { end(std::nullopt); });
   if (!is_linked || !peer.is_up()) return;
 
   const auto reply = [this, &peer, end, start = starts_](const Report& report) {

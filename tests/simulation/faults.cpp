@@ -61,6 +61,11 @@ void Faults::inflict(Trouble trouble) {
     case Trouble::isolation:
       return cut(anyone, hosts);
     case Trouble::cut_from_control:
+      // Controllers that hear each other are a true quorum even without etcd, so that sabotage would change nothing.
+      if (world_.plan.sabotage == Sabotage::lone_controller) {
+        for (const Ipv4 one : world_.plan.fleet.controllers) cut(one, world_.plan.fleet.controllers);
+        return;
+      }
       return cut(dice.one_of({balancer.address(), backend.address(), store_address}), world_.plan.fleet.controllers);
     case Trouble::bad_fabric:
       return spoil(world_.network.weather, 200ms);
