@@ -179,9 +179,11 @@ void add_bench_scale(CLI::App& app, Arguments& given) {
   ScaleFleet& fleet = given.scale.fleet;
   bench->add_option("--balancers", fleet.balancers, "Default 48")->transform(between(2, 500));
   bench->add_option("--backends", fleet.backends, "Default 1800")->transform(between(100, 16'000));
-  bench->add_option("--connections", fleet.connections, "Default 9000000")->transform(between(100'000, 250'000'000));
+  bench->add_option("--connections", fleet.connections, "Default 9000000")->transform(between(100'000, 1'000'000'000));
   bench->add_option("--threads", fleet.threads, "Of the balancer. Default 1")->transform(between(1, 16));
   bench->add_option("--round-trip-ms", fleet.round_trip_ms, "To the puppets. Default 0")->transform(between(0, 200));
+  bench->add_option("--zone-load", fleet.zone_load, "Multiplies the clients that speak in a lost zone. Default 3")
+      ->transform(between(1, 20));
   bench->add_option("--roles", given.scale.roles, "Default balancer,newcomer,zone,gate,controller")
       ->delimiter(',')
       ->check(CLI::IsMember(given.scale.roles));

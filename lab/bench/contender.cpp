@@ -77,8 +77,8 @@ Contender::Outcome Contender::run(const Bytes& frame) const {
 }
 
 ShippedProgram::ShippedProgram(Workload& workload)
-    : engine_(TableLayout(workload.config())), memory_(engine_.map_tables()) {
-  const TableView view = TableLayout(workload.config()).view(memory_.bytes());
+    : engine_(TableLayout(workload.config())), memory_(engine_.map_tables()), claims_(engine_.map_claims()) {
+  const TableView view = TableLayout(workload.config()).view(memory_.bytes(), claims_.bytes());
   workload.fill(view);
   // The reflector leaves a frame's addresses as they are, so the router has the balancer's own.
   const Mapping pulse = engine_.map_pulse();

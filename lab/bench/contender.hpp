@@ -65,6 +65,7 @@ class ShippedProgram {
  private:
   XdpEngine engine_;
   Mapping memory_;
+  Mapping claims_;
   std::jthread tending_;
 };
 

@@ -65,7 +65,7 @@ std::vector<Datagram> RunningGate::poll() {
   receive_messages(control_, answers_, *this);
   Poll poll = poll_for(*exchange_.set(), exchange_.set()->set.backends.front());
   poll.serial = ++serial_;
-  poll.wants_claims = true;
+  poll.wants_claims = poll.reads_numbers = true;
   poll.cursor = cursor_;
   poll.members = 1800;  // Kestrel's backends, which decide the size of a claim.
   channel_.send(backend, poll);

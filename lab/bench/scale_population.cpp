@@ -5,7 +5,6 @@
 #include <thread>
 
 #include "fleet/set/maglev.hpp"
-#include "gate/claims/claim_snapshot.hpp"
 #include "lab/bench/scale_puppets.hpp"
 
 namespace hover::lab {
@@ -44,11 +43,13 @@ Population::Population(uint32_t backends, uint64_t connections, const FlowKey& k
   const size_t size = build_maglev(all).size();
   std::mutex mutex;
   in_parallel(table_count, [&](size_t step) { tables_[step] = table_at(step, backends, size); });
+  // Spare room would double what the largest fleets take.
+  for (Holder& gate : gates_) gate.claims.reserve(connections / backends * 5 / 4);
   in_parallel(table_count, [&](size_t part) {
-    std::vector<std::vector<Claim>> opened(backends);
+    std::vector<std::vector<ClaimKey>> opened(backends);
     for (uint64_t number = staying_ * part / table_count; number < staying_ * (part + 1) / table_count; ++number) {
       const FlowHash hash = hash_flow(key_, flow(number));
-      opened[owner_of(number, hash)].push_back(Claim::exact(hash.high()));
+      opened[owner_of(number, hash)].push_back(ClaimKey::of(hash));
     }
     const std::scoped_lock lock(mutex);
     for (uint32_t i = 0; i < backends; ++i) std::ranges::copy(opened[i], std::back_inserter(gates_[i].claims));
@@ -58,22 +59,24 @@ Population::Population(uint32_t backends, uint64_t connections, const FlowKey& k
 
 // Twice as many pass as are open at a time. They lie in the patches of those that stay.
 void Population::complete(Holder& gate, uint64_t seed, size_t passing) {
-  std::vector<Claim>& claims = gate.claims;
+  std::vector<ClaimKey>& claims = gate.claims;
   const auto put_in_order = [&] {
-    std::ranges::sort(claims, {}, &Claim::bits);
+    std::ranges::sort(claims, {}, &ClaimKey::bits);
     claims.erase(std::ranges::unique(claims).begin(), claims.end());
   };
   gate.connections = claims.size();
   put_in_order();
-  std::set<uint32_t> drawn;
+  std::set<uint64_t> drawn;
   for (size_t tries = 0; tries < 4 * passing && gate.passing.size() < 2 * passing && !claims.empty(); ++tries) {
     const FlowHash draw{remix(seed + tries)};
-    const uint32_t patch = claims[scale(draw.high(), claims.size())].patch();
-    const Claim claim = Claim::exact(patch << (32 - Claim::patch_bits) | draw.low() >> Claim::patch_bits);
-    if (!std::ranges::binary_search(claims, claim.bits, {}, &Claim::bits) && drawn.insert(claim.bits).second)
+    const uint64_t patch = claims[scale(draw.high(), claims.size())].hash().bits >> (64 - Claim::patch_bits);
+    const ClaimKey claim = ClaimKey::of({patch << (64 - Claim::patch_bits) | remix(draw.bits) >> Claim::patch_bits});
+    if (!std::ranges::binary_search(claims, claim.bits, {}, &ClaimKey::bits) && drawn.insert(claim.bits).second)
       gate.passing.push_back(claim);
   }
-  for (size_t i = claims.size(); i-- > 0;) claims.push_back(claims[i].whole_bucket());
+  for (size_t i = claims.size(); i-- > 0;) {
+    if (i == 0 || claims[i].bucket() != claims[i - 1].bucket()) claims.push_back(claims[i].whole_bucket());
+  }
   std::copy_n(gate.passing.begin(), gate.passing.size() / 2, std::back_inserter(claims));
   gate.connections += gate.passing.size() / 2;
   put_in_order();
@@ -99,24 +102,29 @@ uint32_t Population::owner_of(uint64_t number, FlowHash hash) const {
 }
 
 // A cursor's position counts this gate's replacements.
-ClaimPage Population::page_after(uint32_t gate, const ClaimCursor& cursor, uint64_t replaced) const {
+std::pair<ClaimPage, size_t> Population::page_after(uint32_t gate, const ClaimCursor& cursor, uint64_t replaced) const {
   const auto& [claims, passing, connections] = gates_[gate];
+  const RoughNumbers numbers = RoughNumbers::of(0, 1);
   ClaimPage page{cursor, cursor};
   ClaimCursor& next = page.next;
+  ClaimChangeWriter writer(page.changes, ClaimPage::max_claims);
+  size_t changes = 0;
   const uint64_t due = passing.size() < 2 ? 0 : (replaced + gate) / gates_.size();
-  if (cursor.least_unsent() < ClaimCursor::complete) {
+  if (!cursor.is_complete()) {
     page.kind = std::exchange(next.log, 1) == 0 ? PageKind::snapshot_start : PageKind::snapshot_rest;
-    SnapshotWriter(page).write(std::ranges::lower_bound(claims, cursor.least_unsent(), {}, &Claim::bits), claims.end(),
-                               std::identity());
+    const auto high_of = [](ClaimKey key) { return key.hash().high(); };
+    auto key = std::ranges::lower_bound(claims, cursor.told_below, {}, high_of);
+    for (; key != claims.end() && (writer.has_room(12) || high_of(key[0]) == high_of(key[-1])); ++key, ++changes)
+      writer.write({*key, key->is_whole_bucket() ? RoughNumbers{} : numbers});
+    next.told_below = key == claims.end() ? ClaimCursor::complete : high_of(*key);
   } else {
-    const size_t most = std::min(ClaimPage::max_claims, passing.size()) / 2;
-    for (; next.position < due && page.held.size() < most; ++next.position) {
-      page.held.push_back(passing[(next.position + passing.size() / 2) % passing.size()]);
-      page.released.push_back(passing[next.position % passing.size()]);
+    for (; next.position < due && writer.has_room(2); ++next.position, changes += 2) {
+      writer.write({passing[(next.position + passing.size() / 2) % passing.size()], numbers});
+      writer.write({passing[next.position % passing.size()], {}, ClaimChange::Kind::remove});
     }
   }
-  page.more = next.least_unsent() < ClaimCursor::complete || next.position < due;
-  return page;
+  page.more = !next.is_complete() || next.position < due;
+  return {std::move(page), changes};
 }
 
 }  // namespace hover::lab

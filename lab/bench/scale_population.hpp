@@ -1,7 +1,7 @@
 #pragma once
 
+#include "fleet/messages/claim_changes.hpp"
 #include "fleet/messages/messages.hpp"
-#include "packet/hash.hpp"
 
 namespace hover::lab {
 
@@ -12,6 +12,9 @@ namespace hover::lab {
 // replaced in turn. A gate also claims the whole of each bucket in which it has one, having answered its SYN.
 class Population {
  public:
+  // Every connection's numbers are 1. An ACK that is so much further on needs a lookup.
+  static constexpr uint32_t beyond_claim = 1 << 20;
+
   Population(uint32_t backends, uint64_t connections, const FlowKey& key);
 
   // The connections that stay are numbered from zero.
@@ -23,13 +26,15 @@ class Population {
 
   [[nodiscard]] uint64_t claims() const;
   [[nodiscard]] uint32_t connections_of(uint32_t gate) const { return gates_[gate].connections; }
-  // What the gate answers once `replaced` connections in the whole fleet have been replaced.
-  [[nodiscard]] ClaimPage page_after(uint32_t gate, const ClaimCursor& cursor, uint64_t replaced) const;
+  // What the gate answers once `replaced` connections in the whole fleet have been replaced, and how many changes
+  // that page has.
+  [[nodiscard]] std::pair<ClaimPage, size_t> page_after(uint32_t gate, const ClaimCursor& cursor,
+                                                        uint64_t replaced) const;
 
  private:
   struct Holder {
-    std::vector<Claim> claims;  // At the start, in order.
-    std::vector<Claim> passing;
+    std::vector<ClaimKey> claims;  // At the start, in order.
+    std::vector<ClaimKey> passing;
     uint32_t connections = 0;
   };
 

@@ -10,7 +10,7 @@
 #include "fleet/records/commit.hpp"
 #include "fleet/records/view.hpp"
 #include "fleet/set/set_exchange.hpp"
-#include "gate/claims/claim_log.hpp"
+#include "gate/claims/connection_table.hpp"
 #include "lab/bench/scale_wire.hpp"
 #include "lab/fleet/net_namespace.hpp"
 #include "os/sockets/udp.hpp"
@@ -170,7 +170,7 @@ class Puppet {
   void hear(const PollAnswer& answer) {
     ++stage_.strings->polls;
     stage_.strings->ready = answer.status.accepting;
-    stage_.strings->claims += answer.claims.held.size();
+    stage_.strings->claims += read_claim_changes(answer.claims.changes).size();
     cursor_ = answer.claims.next;
     if (answer.claims.more) poll();
   }
@@ -198,16 +198,11 @@ class Puppet {
   }
 
   [[nodiscard]] ClaimPage page_after(const ClaimCursor& cursor) {
-    ClaimPage page = stage_.population->page_after(index_, cursor, stage_.strings->replaced);
-    stage_.strings->claims += page.held.size() + page.released.size();
-    if (page.kind != PageKind::outline)
-      stage_.strings->claims += std::ranges::count_if(page.packed, [](uint8_t byte) { return byte < 128; });
+    const auto [page, changes] = stage_.population->page_after(index_, cursor, stage_.strings->replaced);
+    stage_.strings->claims += changes;
     if (page.kind != PageKind::delta) {
       ++stage_.strings->snapshot_pages;
-      const bool is_enough = page.kind == PageKind::outline ? !page.next.is_outlining() : !page.more;
-      if (is_enough && !std::exchange(has_told_enough_, true)) ++stage_.strings->told_enough;
-      if (page.next.least_unsent() == ClaimCursor::complete && !std::exchange(has_told_all_, true))
-        ++stage_.strings->told_all;
+      if (page.next.is_complete() && !std::exchange(has_told_all_, true)) ++stage_.strings->told_all;
     }
     return page;
   }
@@ -215,7 +210,7 @@ class Puppet {
   void poll() {
     Poll request = poll_for(*stage_.set, stage_.set->set.backends[0]);
     request.members = stage_.fleet.backends;
-    request.wants_claims = true;
+    request.wants_claims = request.reads_numbers = true;
     request.cursor = cursor_;
     channel_.send(real(), request);
   }
@@ -275,7 +270,6 @@ class Puppet {
   Instant next_turn_;
   PollSchedule poll_schedule_;
   uint32_t briefed_ = index_;  // Its place among its peers, as it tells them in turn what it reaches.
-  bool has_told_enough_ = false;
   bool has_told_all_ = false;
   bool has_removed_ = false;
   ClaimCursor cursor_;

@@ -17,6 +17,7 @@ struct ScaleFleet {
   uint64_t connections = 0;
   uint32_t threads = 1;        // Of a real balancer.
   uint32_t round_trip_ms = 0;  // Between the real node and the puppets.
+  uint32_t zone_load = 3;      // Three is what the target's packets bring.
 
   // Every puppet has its address on loopback. The process under test is the first of its role.
   [[nodiscard]] static Ipv4 address(Role role, uint32_t index = 0) {
@@ -51,8 +52,7 @@ struct PuppetStrings {
   std::atomic<uint64_t> lookups;
   std::atomic<uint64_t> claims;  // Sent by puppet gates, or got by puppet balancers.
   std::atomic<uint64_t> snapshot_pages;
-  std::atomic<uint32_t> told_enough;  // Gates that have sent the last page of an outline or a snapshot.
-  std::atomic<uint32_t> told_all;     // Of a snapshot.
+  std::atomic<uint32_t> told_all;  // Gates that have sent the last page of a snapshot.
   std::atomic<uint64_t> sets_delivered;
   std::atomic<uint64_t> committed;  // The counter of the puppet controller's set.
   std::atomic<uint64_t> applied;    // And of the real balancer's.

@@ -20,7 +20,7 @@ constexpr uint64_t rehash_window = 16'384;    // Packets that wait at once.
 constexpr double overload_per_s = 5'000'000;  // More than a balancer can follow, to find how much it can.
 
 // Packets of connections that the balancer has never seen, as if a peer had died: a window of them at a time.
-// It forwards them to addresses that only this listens on.
+// They have outrun their claims, so each needs a lookup. It forwards them to addresses that only this listens on.
 class Rescue {
  public:
   Rescue(const ScaleFleet& fleet, const Population& population, size_t window)
@@ -51,7 +51,9 @@ class Rescue {
       waiting_ += batch_size;
       for (Bytes& packet : packets) {
         const uint64_t number = random.below(population_.staying());
-        packet = build_segment(from_client(config_, Population::flow(number), tcp::ack));
+        Segment segment = from_client(config_, Population::flow(number), tcp::ack);
+        segment.ack += Population::beyond_claim;
+        packet = build_segment(segment);
         out.add(config_.balancers[0], number, packet);
       }
       out.flush();
@@ -147,7 +149,7 @@ boost::json::object measure_balancer(const ScaleFleet& fleet, const std::filesys
   balancer.figures["ready_cpu_s"] = balancer.cpu_s();
   balancer.figures["claims_when_ready"] = claims();
   balancer.figures["pages_when_ready"] = strings.snapshot_pages.load();
-  balancer.figures["gates_unheard_when_ready"] = fleet.backends - strings.told_enough;
+  balancer.figures["gates_unheard_when_ready"] = fleet.backends - strings.told_all;
   balancer.note_memory("ready_mb");
   balancer.figures["all_claims_s"] = balancer.await("every claim", [&] { return strings.told_all == fleet.backends; });
   balancer.figures["all_claims_cpu_s"] = balancer.cpu_s();

@@ -70,7 +70,7 @@ Subject::~Subject() {
 }
 
 double Subject::await(std::string_view what, const std::function<bool()>& done) {
-  for (const Instant deadline = now() + 60s; !done(); std::this_thread::sleep_for(1ms)) {
+  for (const Instant deadline = now() + 5min; !done(); std::this_thread::sleep_for(1ms)) {
     if (child_.poll() || now() > deadline) throw Error("gave up waiting for {}: {}", what, tail_of(log_));
   }
   return seconds_since(started_);

@@ -16,6 +16,7 @@ constexpr Duration removed_after = 5s;
 constexpr Duration telling_time = 20s;  // An heir's pass.
 constexpr Duration longest_run = removed_after + telling_time + 15s;
 constexpr Duration first_timeout = 300ms;
+constexpr uint64_t outrunning_one_in = 1'000;  // Of the clients, so many have outrun their claims.
 
 // Clients that each send one packet, and repeat it as TCP does until it has arrived. Any thread may say that it has.
 class Senders {
@@ -125,6 +126,14 @@ class Clients {
     out_.flush();
   }
 
+  // Brings the SYNs of the clients that redial up to `count`.
+  void dial(uint64_t count) {
+    std::deque<Bytes> syns;
+    for (; dialled_ < count; ++dialled_)
+      out_.add(config_.balancers[0], dialled_, syns.emplace_back(fake_packet(config_, dialled_, true)));
+    out_.flush();
+  }
+
   std::shared_ptr<Senders> orphans = std::make_shared<Senders>();  // The puppets outlive this object.
   Senders live;
 
@@ -134,6 +143,7 @@ class Clients {
     Segment segment = from_client(config_, flow, tcp::ack);
     if (const uint32_t owner = population_.owner_of(number); owner < lost_gates_ && number % 2 == 0)
       segment.timestamp = Segment::Timestamp{1, Stamp{backend_id(owner)}.write(hash_flow(key_, flow))};
+    if (number % outrunning_one_in == 1) segment.ack += Population::beyond_claim;
     return build_segment(segment);
   }
 
@@ -155,6 +165,7 @@ class Clients {
   Random random_{1, 0};
   uint64_t orphans_begun_ = 0;
   uint64_t live_begun_ = 0;
+  uint64_t dialled_ = 0;
   SpreadSender out_{config_.routers[0], data_port};
   std::jthread collector_{[this](const std::stop_token& stop) { collect(stop); }};
 };
@@ -185,7 +196,8 @@ boost::json::object measure_lost_zone(const ScaleFleet& fleet, const std::filesy
     if (since_removal > 0s && !strings.removed.exchange(true)) clients.orphans->restart_clocks(time);
     strings.replaced = static_cast<uint64_t>(redials * std::clamp(since_removal * 1.0 / telling_time, 0.0, 1.0));
     const double spoken = std::min((time - began) * 1.0 / (removed_after + telling_time), 1.0);
-    clients.send(static_cast<uint64_t>(spoken * redials / balancers_left), time);
+    clients.send(static_cast<uint64_t>(spoken * fleet.zone_load * redials / balancers_left), time);
+    clients.dial(static_cast<uint64_t>(static_cast<double>(strings.replaced) / balancers_left));
     changes.look(strings, time);
     if (since_removal > telling_time && clients.live.are_done() && clients.orphans->are_done()) break;
     std::this_thread::sleep_for(1ms);

@@ -34,7 +34,7 @@ class Quota {
 };
 
 // A gate claims the buckets in which it has answered SYNs: those that this table gives it, and some by earlier tables.
-void claim_buckets(const BuiltTable& table, std::mt19937_64& random, std::vector<ClaimPage>& pages) {
+void claim_buckets(const BuiltTable& table, std::mt19937_64& random, ClaimStore& claims) {
   for (uint32_t bucket = 0; bucket < Claim::buckets; ++bucket) {
     const Claim claim{bucket << Claim::rest_bits};
     std::set<uint32_t> gates;
@@ -42,8 +42,8 @@ void claim_buckets(const BuiltTable& table, std::mt19937_64& random, std::vector
     for (uint32_t slot = scale(claim.bits, table.slots.size()); slot <= last; ++slot) {
       gates.insert(index_of(table.slots[slot]));
     }
-    while (gates.size() < claimants_per_bucket) gates.insert(random() % pages.size());
-    for (const uint32_t gate : gates) pages[gate].held.push_back(claim);
+    while (gates.size() < claimants_per_bucket) gates.insert(random() % Workload::backends);
+    for (const uint32_t gate : gates) claims.add(ClaimKey::of_bucket(bucket), Holder::of(backend_id(gate), 0), {});
   }
 }
 
@@ -102,14 +102,13 @@ void Workload::fill(const TableView& view) {
     tables.open_doors[index_of(backend.id)].set(door.bit());
   }
 
-  ClaimIndex claims(view);
-  std::vector<ClaimPage> pages(backends, {.kind = PageKind::snapshot_start});
+  ClaimStore store(view);
   for (const Draw& flow : flows_)
-    pages[index_of(id_of(flow.backend))].held.push_back(Claim::exact(hash_of(flow).high()));
+    store.add(ClaimKey::of(hash_of(flow)), Holder::of(id_of(flow.backend), 0), RoughNumbers::of(flow.seq - 1, 0));
   for (size_t i = flows_.size(); i < fleet_connections; ++i)
-    pages[i % backends].held.push_back(Claim::exact(random_()));
-  claim_buckets(table_, random_, pages);
-  for (uint32_t i = 0; i < backends; ++i) claims.apply(backend_id(i), pages[i]);
+    store.add(ClaimKey::of({random_()}), Holder::of(backend_id(i % backends), 0), RoughNumbers::of(0, 0));
+  claim_buckets(table_, random_, store);
+  const ClaimIndex claims(view);
 
   const auto look_up = [&](const Draw& flow) {
     track(view, claims, hash_of(flow), Tracked::make(hash_of(flow), numbers_of(flow), id_of(flow.backend)));
@@ -163,9 +162,7 @@ Draw Workload::fake() {
   return draw;
 }
 
-bool Workload::looks_claimed(const Draw& draw) const {
-  return may_be_claimed(filled_, Claim::exact(hash_of(draw).high()));
-}
+bool Workload::looks_claimed(const Draw& draw) const { return may_be_claimed(filled_, hash_of(draw)); }
 
 // From 100.64.0.0/10, as behind a carrier's NAT.
 Draw Workload::random_client() {

@@ -15,8 +15,8 @@ struct Programs {
   Plan plan;
   std::string serve;  // A shell command in place of the chat server.
   int balancer_threads = 1;
-  std::uint64_t fleet_connections = 10'000'000;  // It sizes a balancer's claims.
-  int backend_connections = 1000;                // It sizes a gate's maps.
+  std::uint64_t fleet_connections = 1'000'000;  // It sizes a balancer's claims.
+  int backend_connections = 1000;               // It sizes a gate's maps.
   // The lab may need the whole machine, so it ranks its processes. A small one does not, or other work would starve it.
   bool crowded = false;
   bool has_endpoints = false;

@@ -45,8 +45,8 @@ constexpr uint32_t tellings_of_a_change = 3;
 // A message is divided only between its fields, and a list of ids is one.
 constexpr size_t ids_per_datagram = 600;
 
-// So many claims take about two seconds to fetch (journal/claims-in-a-lost-zone.md).
-constexpr uint64_t most_connections_by_outline = 20'000'000;
+// A balancer that is needed waits no longer for claims. Clients with stamps need none.
+constexpr Duration longest_wait_for_claims = 2s;
 
 // Budgets grow only for the time that the thread was there, so a slow balancer does less at each tick's worth of time.
 constexpr Duration longest_paid_tick = 3 * Balancer::tick_interval;
@@ -334,7 +334,7 @@ void Balancer::offer_to_claimant(const Arrival& arrival, ByteView syn) {
       if (may_have_answered(view_, arrival.hash, gate)) consider(gate);
     });
   });
-  claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
+  claims_.for_each_claimant(arrival.hash, [&](BackendId gate, bool exact) {
     if (exact || !trail.is_whole || tables.moves.is_new()) consider(gate);
   });
   const bool insists = is_past_offers(view_, arrival, tables.recent_syns.find(arrival.hash, arrival.packet.seq));
@@ -404,8 +404,6 @@ void Balancer::tick(Instant now) {
     view_.tables().moves.set_new(now < new_until_);
     greet_routers_at_ = greet_peers_at_ = now;
   }
-  if (const bool awaits = must_await_filter(now); awaits != std::exchange(awaits_filter_, awaits))
-    greet_routers_at_ = greet_peers_at_ = now;
   self_check_.tick(elapsed, elapsed > starved_after, paths_.link_loss());
   watch_router_link(now);
   if (now >= greet_routers_at_) review_standing(now);
@@ -430,20 +428,12 @@ void Balancer::follow_moves(Instant now) {
   }
 }
 
-// Outlines cannot tell a client from a fake. So from the first news of a flood a balancer leaves the clients to its
-// peers until its claims have come, unless it is needed. It does the same in a large fleet, where they would wait
-// seconds.
-bool Balancer::must_await_filter(Instant now) const {
-  const bool is_large = config_.fleet_connections > most_connections_by_outline;
-  return view_.tables().unfiltered_buckets.get() != 0 && (awaits_filter_ || is_large || peers_.are_flooded(now)) &&
-         !peers_.most_are_out(now);
-}
-
 bool Balancer::has_caught_up(Instant now) const {
   const bool needed = peers_.most_are_out(now);
   // It cannot know which SYNs that gate has answered, or even which slots it had.
   if (!needed && now < std::min(peers_wait_until_, started_at_ + longest_wait_for_lost_gate)) return false;
-  return catch_up_->done(std::min(table_version_, exchange_.whole_version()), needed, now) && poller_.caught_up(needed);
+  return catch_up_->done(std::min(table_version_, exchange_.whole_version()), needed, now) &&
+         poller_.caught_up(needed, needed && now >= started_at_ + longest_wait_for_claims);
 }
 
 void Balancer::notice_pause(Instant now) {
@@ -705,12 +695,10 @@ Explanation Balancer::explain(const Explain& request) const {
   }
   for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {
     const Tracked entry = bucket_of(view_, hash).get(way);
-    if (entry && entry.hash_high() == hash.high()) name(explanation.tracked, entry.backend());
+    if (entry.is_of(hash)) name(explanation.tracked, entry.backend());
   }
-  claims_.for_each_claimant(hash.high(), [&](BackendId gate, bool /*exact*/) { name(explanation.claimants, gate); });
+  claims_.for_each_claimant(hash, [&](BackendId gate, bool /*exact*/) { name(explanation.claimants, gate); });
   // A gate whose claims have yet to come may turn out to be one.
-  claims_.for_each_outlined(hash.high(),
-                            [&](BackendId gate, uint8_t /*weight*/) { name(explanation.claimants, gate); });
   poller_.for_each_without_claims([&](BackendId gate) { name(explanation.claimants, gate); });
   return explanation;
 }

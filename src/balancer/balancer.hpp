@@ -96,7 +96,6 @@ class Balancer {
   [[nodiscard]] std::string fault() const;
 
   void set_keys(const NodeKeys& keys);
-  void set_spread(ClaimIndex::Spread spread) { claims_.set_spread(std::move(spread)); }
   void set_engine(std::string_view name) { engine_ = name; }
   void set_has_session(bool has_session) { router_link_.set_has_session(has_session); }
   void set_bfd_routers(std::vector<Address> routers) { bfd_routers_ = std::move(routers); }
@@ -125,14 +124,12 @@ class Balancer {
   void follow_set(Instant now);
   void install(const BuiltTable& table);
   void offer_kept_copies(Instant now);
-  [[nodiscard]] bool must_await_filter(Instant now) const;
   [[nodiscard]] bool has_caught_up(Instant now) const;
   void follow_moves(Instant now);
   void notice_pause(Instant now);
   void note_company(Instant now);
   [[nodiscard]] bool can_relay() const {
-    return !catch_up_ && !awaits_filter_ && !withdrawn_ && !cut_off_ &&
-           self_check_.host_fault().extent != HostFault::Extent::total;
+    return !catch_up_ && !withdrawn_ && !cut_off_ && self_check_.host_fault().extent != HostFault::Extent::total;
   }
   void watch_router_link(Instant now);
   [[nodiscard]] Handicap handicap() const;
@@ -217,7 +214,6 @@ class Balancer {
   uint8_t told_loss_percent_ = 0;
   bool is_routed_ = false;
   bool was_ready_ = false;
-  bool awaits_filter_ = false;
   bool is_in_charge_ = true;
   bool told_of_fault_ = false;
   bool cut_off_ = false;

@@ -68,7 +68,7 @@ Gate::Gate(const FleetConfig& config, const NodeKeys& keys, Gate* node, const Id
       paced_(member_, {identity.address, config, channel_, remix(identity.secret_seed) + 1}, view, claims_, host,
              identity.seed),
       health_(host),
-      list_sender_(view, host, channel_, remix(identity.seed + 3), identity.machine),
+      list_sender_(view, host, socket_reader_, channel_, remix(identity.seed + 3), identity.machine),
       heir_(config, view, host, channel_, remix(identity.secret_seed + 3)),
       reply_paths_{{{view, host, false, identity.seed + 4}, {view, host, true, identity.seed + 6}}},
       balancers_(config.balancers.begin(), config.balancers.end()),
@@ -234,8 +234,9 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
     members_ = poll.members;
     if (Arrivals* arrivals = host_.arrivals())
       answer.arrivals = ArrivalCounts::of(arrivals->read(message.from, host_.clock_ms()));
+    socket_reader_.read_new(now);
     const auto page_after = [&](const ClaimCursor& cursor) {
-      return claims_.page_after(cursor, answer.room_for_claims());
+      return claims_.page_after(cursor, answer.room_for_claims(), !poll.reads_numbers);
     };
     const auto send = [&](PollAnswer early) { channel_.reply(message, std::move(early)); };
     answer.claims =
@@ -275,7 +276,6 @@ void Gate::take_notices(Instant now) {
       seals_.note_answered_syn();
       stats_.status.answered = stats_.status.answered.value_or(0) + 1;
     }
-    if (notice.kind != Notice::Kind::answered) list_sender_.note(notice.flow, now);
     has_sockets_ = has_sockets_ || is_new;
     if (notice.kind == Notice::Kind::answered || notice.kind == Notice::Kind::opened)
       reminders_.take(notice, now, is_new);
@@ -318,6 +318,7 @@ Instant Gate::tick(Instant now) {
   take_notices(now);
   claims_.work(now);
   end_socket_dump(now);
+  socket_reader_.tick(elapsed, now);
   claims_.tick(host_.clock_ms(), now);
   seals_.tick(host_.clock_ms());
   // A backend that turns clients away on purpose is behind for that reason. It shows only until room is made again.
@@ -337,6 +338,7 @@ Instant Gate::tick(Instant now) {
   paced_.tick(elapsed, now);
   if (now >= caught_up_at_) service_closing_.tick(elapsed, now);
   if (claims_.is_busy() || heir_.is_behind()) return now;
+  if (socket_reader_.is_busy()) return now + closing_tick_interval;
   if (std::ranges::any_of(reply_paths_, &ReplyPath::is_busy)) return now + closing_tick_interval;
   if (list_sender_.is_busy() || heir_.is_busy() || service_closing_.is_closing()) return now + closing_tick_interval;
   return now + (drain_.is_closing() || paced_.would_bunch_in(tick_interval) ? closing_tick_interval : tick_interval);
@@ -371,7 +373,6 @@ void Gate::finish_socket_dump(SocketDump socket_dump, Instant now) {
   paced_.finish_socket_dump(socket_dump);
   service_closing_.finish_socket_dump(socket_dump);
   tenancy_.finish_socket_dump(socket_dump, now);
-  list_sender_.note_socket_dump(socket_dump);
   has_sockets_ = claims_.connections() != 0 || has_any;
   newcomer_.finish_socket_dump(socket_dump);
   is_listed_ = true;

@@ -4,7 +4,7 @@
 #include <absl/container/btree_set.h>
 
 #include "fleet/messages/tap_server.hpp"
-#include "gate/claims/claims.hpp"
+#include "gate/claims/socket_reader.hpp"
 #include "gate/drain/drain.hpp"
 #include "gate/drain/newcomer.hpp"
 #include "gate/drain/paced_closing.hpp"
@@ -178,6 +178,7 @@ class Gate {
   Newcomer newcomer_{view_, host_.notes()};
   Seals seals_;
   Claims claims_;
+  SocketReader socket_reader_{view_, host_, claims_};
   SynAckRetries reminders_;
   Drain drain_;
   PacedClosing paced_;

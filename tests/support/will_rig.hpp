@@ -19,12 +19,23 @@ struct ListRig {
   struct Process {
     Process(ListRig& rig, Ipv4 address, ModelHost& host, uint64_t machine)
         : channel(address, {control_key}, rig.fresh()),
-          list_sender(host.view(), host, channel, rig.fresh(), machine),
+          claims(host.tables(), 1, {}, rig.now),
+          reader(host.view(), host, claims),
+          list_sender(host.view(), host, reader, channel, rig.fresh(), machine),
           heir({.controllers = {controller}}, host.view(), host, channel, rig.fresh()) {
-      list_sender.note_socket_dump(host.socket_dump());
+      claims.begin_socket_dump();
+      claims.finish_socket_dump(host.socket_dump(), rig.now);
+    }
+
+    void send_list(const SharedSet& set, Duration step, Instant now) {
+      claims.work(now);
+      reader.tick(step, now);
+      list_sender.tick(set, step, now);
     }
 
     Channel channel;
+    Claims claims;
+    SocketReader reader;
     ListSender list_sender;
     Heir heir;
   };
@@ -72,11 +83,11 @@ struct ListRig {
     ModelHost::Socket& socket = node.host.sockets[flow_of(client)];
     socket.state = SocketState::open;
     socket.send_next = send_next;
-    if (node.process) node.process->list_sender.note(flow_of(client), now);
+    if (node.process) node.process->claims.take({.flow = flow_of(client), .kind = Notice::Kind::opened});
   }
   void close(Node& node, uint32_t client) const {
     node.host.sockets.erase(flow_of(client));
-    if (node.process) node.process->list_sender.note(flow_of(client), now);
+    if (node.process) node.process->claims.take({.flow = flow_of(client), .kind = Notice::Kind::closing});
   }
 
   void pass(Duration time, Duration step = 10ms) {
@@ -84,12 +95,12 @@ struct ListRig {
       now += step;
       for (Node& node : nodes) {
         if (!node.process) continue;
-        node.process->list_sender.tick(set, step, now);
+        node.process->send_list(set, step, now);
         node.process->heir.tick({}, step, now);
         carry(node.address, node.process->channel);
       }
       if (displaced && displaced->process) {
-        displaced->process->list_sender.tick(set, step, now);
+        displaced->process->send_list(set, step, now);
         carry(displaced->address, displaced->process->channel);
       }
       if (std::exchange(polled_in_, now.time_since_epoch() / 250ms) != now.time_since_epoch() / 250ms) {

@@ -1,151 +1,283 @@
-// A gate's claim log and a balancer's index, against a plain multiset.
+// A gate's table of connections and a balancer's index, against a plain list.
 #include <random>
 
-#include "daemon/balancer/work_gang.hpp"
-#include "unit/small_fleet.hpp"
+#include "unit/balancer_rig.hpp"
 
 namespace hover::testing {
 namespace {
 
-// The parameter is whether the reader asks for packed snapshots and an outline.
-struct Claims : ::testing::TestWithParam<bool> {
+struct Readers {
+  bool is_short = false;  // The pages are those of 0.6.1.
+  uint64_t room = 0;      // The balancer's, in connections.
+};
+
+struct Claims : ::testing::TestWithParam<Readers> {
+  static constexpr BackendId gate = backend_id(7);
+
   Claims() {
     configure_tables(view.tables(), config, {}, {});
-    if (GetParam()) cursor = index.await(backend_id(7));
+    index.await(gate);
   }
 
+  void move(ConnectionTable::Line line) {
+    const auto number = static_cast<uint32_t>(random());
+    const SocketView socket{
+        .state = SocketState::open, .receive_next = number, .send_unacked = ~number, .send_next = ~number};
+    for (int readings = 0; readings < 2; ++readings) table.take_reading(line, socket);
+  }
+
+  // One in a hundred shares its key with another.
   void churn(int changes) {
     for (int i = 0; i < changes; ++i) {
-      if (!held.empty() && random() % 5 < 2) {
-        std::swap(held[random() % held.size()], held.back());
-        log.release(held.back());
-        held.pop_back();
+      const uint64_t draw = random() % 100;
+      if (!held.empty()) std::swap(held[random() % held.size()], held.back());
+      if (held.empty() || draw < 55) {
+        const uint64_t hash = draw == 0 && !held.empty() ? table[held.back()].hash + 1 : random();
+        const auto [line, is_new] = table.find_or_add({hash});
+        if (is_new) held.push_back(line);
+        if (draw % 2 == 0) move(line);
+      } else if (draw < 70) {
+        move(held.back());
       } else {
-        // Few enough values that connections share buckets, and some share claims.
-        log.hold(held.emplace_back(Claim::exact(random() & 0xff00fff0)));
+        table.remove(held.back());
+        held.pop_back();
       }
     }
   }
 
   bool poll() {
-    const ClaimPage page = tagged::decode<ClaimPage>(tagged::encode(log.page_after(cursor))).value();
-    EXPECT_TRUE(GetParam() || (page.packed.empty() && page.kind != PageKind::outline));
-    index.apply(backend_id(7), page);
+    const ClaimPage made = GetParam().is_short ? upgrade::short_page_after(table, cursor) : table.page_after(cursor);
+    const ClaimPage page = tagged::decode<ClaimPage>(tagged::encode(made)).value();
+    EXPECT_LE(page.changes.size(), ClaimPage::max_claims * sizeof(Claim));
+    if (!index.apply(gate, page)) return false;
     cursor = page.next;
     return page.more;
   }
 
-  void expect_a_true_copy() {
-    while (poll()) continue;
-    for (int tick = 0; tick < 600; ++tick) index.tick();
-    std::set<uint32_t> distinct;
-    for (const Claim claim : held) {
-      distinct.insert(claim.bits);
-      int claimants = 0;
-      index.for_each_claimant(claim.bits, [&](BackendId gate, bool /*exact*/) { claimants += gate == backend_id(7); });
-      ASSERT_EQ(claimants, 1);
-      ASSERT_TRUE(may_be_claimed(view, claim));
-    }
-    EXPECT_EQ(index.size(), distinct.size());
+  void sweep() {
+    for (uint32_t tick = 0; tick < ClaimStore::sweep_parts; ++tick) index.tick();
   }
 
-  FleetConfig config;
+  // Returns the share of the open connections that their claims would place.
+  double expect_a_true_copy() {
+    while (poll()) continue;
+    sweep();
+    std::set<uint32_t> short_claims;
+    size_t placed = 0;
+    for (const ConnectionTable::Line line : held) {
+      const Connection& one = table[line];
+      short_claims.insert(Claim::exact(FlowHash{one.hash}.high()).bits);
+      bool is_claimed = false;
+      index.for_each_claimant({one.hash}, [&](BackendId id, bool exact) { is_claimed |= id == gate && exact; });
+      EXPECT_TRUE(is_claimed && may_be_claimed(view, {one.hash}));
+      if (HasFailure()) break;
+      placed += one.is_open && view.find_claim({one.hash}).numbers().fit(one.receive_next, one.send_next) ? 1 : 0;
+    }
+    EXPECT_EQ(index.size(), GetParam().is_short ? short_claims.size() : held.size());
+    return static_cast<double>(placed) / static_cast<double>(table.open_count());
+  }
+
+  FleetConfig config{.fleet_connections = GetParam().room};
   Mapping memory{TableLayout(config).size()};
   TableView view = TableLayout(config).view(memory.bytes());
   ClaimIndex index{view};
-  ClaimLog log{1};
+  ConnectionTable table{1};
   ClaimCursor cursor;
-  std::vector<Claim> held;
-  std::mt19937 random{1};
+  std::vector<ConnectionTable::Line> held;
+  std::mt19937_64 random{1};
 };
 
 TEST_P(Claims, ASnapshotTakenWhileClaimsChangeEndsExact) {
   churn(100'000);
-  for (int page = 0; page < 200; ++page) {
+  for (int page = 0; page < 400; ++page) {
     poll();
-    churn(100);
+    churn(30);
+  }
+  const double placed = expect_a_true_copy();
+  EXPECT_NEAR(placed, GetParam().is_short ? 0 : 1, 0.06);
+}
+
+TEST_P(Claims, ThoseThatFindNoRoomAreStillFoundAndStillGo) {
+  churn(600'000);
+  expect_a_true_copy();
+  EXPECT_EQ(index.spills() != 0, GetParam().room < held.size());
+  for (; !held.empty(); held.pop_back()) {
+    table.remove(held.back());
+    if (held.size() % 50 == 0) poll();
   }
   expect_a_true_copy();
-}
-
-TEST_P(Claims, SeveralThreadsMakeTheSameCopy) {
-  WorkGang gang(3);
-  index.set_spread([&](size_t parts, WorkGang::Work work) { gang.run(parts, work); });
-  for (int round = 0; round < 5; ++round) {
-    churn(20'000);
-    expect_a_true_copy();
-  }
-}
-
-TEST_P(Claims, APageSaysHowEachClaimStandsNow) {
-  poll();
-  const Claim gone = Claim::exact(1U << 20);
-  const Claim back = Claim::exact(2U << 20);
-  for (const Claim claim : {gone, back}) {
-    log.hold(claim);
-    log.release(claim);
-  }
-  log.hold(back);
-  const ClaimPage page = log.page_after(cursor);
-  EXPECT_EQ(page.held, std::vector(3, back));
-  EXPECT_EQ(page.released, std::vector(2, gone));
+  EXPECT_FALSE(view.tables().claims.has_spills.get() || view.tables().claims.has_short_keys.get());
 }
 
 TEST_P(Claims, AReaderThatFellOffTheLogStartsAgain) {
   churn(1'000);
   expect_a_true_copy();
   churn(200'000);
-  EXPECT_EQ(log.page_after(cursor).kind, PageKind::snapshot_start);
+  EXPECT_EQ(table.begin_page(cursor).kind, PageKind::snapshot_start);
   expect_a_true_copy();
 }
 
-TEST_P(Claims, MemoryFollowsTheClaimsThatAreHeldAndNotThoseThatEverWere) {
-  held.resize(1'000);
-  for (Claim& claim : held) log.hold(claim = Claim::exact(random()));
-  for (int turnover = 0; turnover < 100; ++turnover) {
-    for (Claim& claim : held) {
-      log.release(claim);
-      log.hold(claim = Claim::exact(random()));
-    }
-    expect_a_true_copy();
+TEST_P(Claims, AGateThatKeepsRestartingLeavesNothingBehind) {
+  std::vector<uint64_t> ended;
+  for (uint64_t life = 2; life < 12; ++life) {
+    for (const ConnectionTable::Line line : std::exchange(held, {})) ended.push_back(table[line].hash);
+    table = ConnectionTable(life);
+    churn(5'000);
+    for (uint64_t pages = 0; pages < life % 3 * 10; ++pages) poll();
   }
-  EXPECT_LE(index.capacity(), 16 * held.size());
+  sweep();
+  expect_a_true_copy();
+  EXPECT_LE(std::ranges::count_if(ended, [&](uint64_t hash) { return may_be_claimed(view, {hash}); }), 2);
 }
 
-TEST_P(Claims, ARestartedGatesOldClaimsLeaveTheIndexAndTheFilter) {
-  churn(1'000);
-  expect_a_true_copy();
-  const std::vector<Claim> old = std::exchange(held, {});
-  log = ClaimLog(2);
-  expect_a_true_copy();
-  EXPECT_TRUE(std::ranges::none_of(old, [&](Claim claim) { return may_be_claimed(view, claim); }));
+INSTANTIATE_TEST_SUITE_P(Readers, Claims,
+                         ::testing::Values(Readers{false, 1}, Readers{true, 1}, Readers{false, 200'000}));
+
+TEST(ClaimStore, HoldsAThirdMoreThanItsSizeWithFewSpillsAndFewFakesMatch) {
+  const FleetConfig config{.fleet_connections = 600'000};
+  const Mapping memory(TableLayout(config).size());
+  const TableView view = TableLayout(config).view(memory.bytes());
+  configure_tables(view.tables(), config, {}, {});
+  ClaimStore store(view);
+  uint64_t next = 0;
+  for (; next < 600'000; ++next) store.add(ClaimKey::of({remix(next)}), {}, RoughNumbers::of(0, 0));
+  EXPECT_EQ(store.spills(), 0);
+  size_t matches = 0;
+  for (uint64_t fake = 0; fake < 1'000'000; ++fake) matches += may_be_claimed(view, {remix(~fake)}) ? 1 : 0;
+  EXPECT_LT(matches, 70);
+  for (; next < 800'000; ++next) store.add(ClaimKey::of({remix(next)}), {}, RoughNumbers::of(0, 0));
+  EXPECT_LT(store.spills(), 2'000);
 }
 
-TEST_P(Claims, ABucketThatOneGateFillsStaysExact) {
-  for (int change = 0; change < 20'000; ++change) {
-    log.hold(held.emplace_back(Claim::exact(5U << Claim::rest_bits | (random() & Claim::rest_mask))));
-    if (change % 3 == 0) churn(1);
-    if (change > 3'000 && change % 50 == 0) poll();
-  }
-  expect_a_true_copy();
+TEST(ClaimChanges, DamagedBytesGiveNoMoreThanTheyHold) {
+  Bytes bytes;
+  const std::vector<ClaimChange> changes = {{{5}, RoughNumbers::of(1 << 20, 1 << 30)},
+                                            {{3}, {}, ClaimChange::Kind::remove}};
+  ClaimChangeWriter writer(bytes, ClaimPage::max_claims);
+  for (const ClaimChange& change : changes) writer.write(change);
+  EXPECT_EQ(read_claim_changes(bytes), changes);
+  for (bytes.pop_back(); !bytes.empty(); bytes.pop_back()) EXPECT_LE(read_claim_changes(bytes).size(), 1);
+  EXPECT_TRUE(read_claim_changes(Bytes(100, 0xff)).empty());
 }
 
-TEST_P(Claims, FromTheEndOfAnOutlineOnEveryConnectionsGateIsKnown) {
-  churn(30'000);
-  while (poll() && (cursor.is_outlining() || !GetParam())) continue;
-  do {
-    index.tick();
-    for (size_t i = 0; i < held.size(); i += 20) {
-      int found = 0;
-      index.for_each_claimant(held[i].bits, [&](BackendId /*gate*/, bool /*exact*/) { ++found; });
-      index.for_each_outlined(held[i].bits, [&](BackendId /*gate*/, uint8_t /*weight*/) { ++found; });
-      ASSERT_EQ(found, 1);
-      ASSERT_TRUE(may_be_claimed(view, held[i]) || view.tables().is_unfiltered({uint64_t{held[i].bits} << 32}));
+struct MovedClient : ::testing::Test, BalancerRig {
+  MovedClient() : BalancerRig(1, 8) {}
+
+  void forget_entries() { bucket_of(nodes[0].view, hash_of(packet)) = {}; }
+
+  Segment packet = segment(0);
+  size_t owner = other_gate(packet);
+  size_t other = other_gate(packet, 2);
+};
+
+TEST_F(MovedClient, IsPlacedWithoutAskingAndThenTrackedBeyondItsClaim) {
+  open(owner, packet);
+  run_for(500ms);
+  for (int step = 0; step < 100; ++step, packet.seq += 40'000, packet.ack += 100'000)
+    ASSERT_EQ(send(packet).next_hop, gate_at(owner));
+  EXPECT_EQ(total(&ScriptedGate::asked), 0);
+}
+
+TEST_F(MovedClient, SoIsItsBareKeepalive) {
+  packet.seq &= ~0xffffU;
+  open(owner, packet);
+  run_for(500ms);
+  --packet.seq;
+  EXPECT_EQ(send(packet).next_hop, gate_at(owner));
+}
+
+TEST_F(MovedClient, AsksIfItIsAResetOrHasOutrunItsClaimOrItsGateIsOld) {
+  open(owner, packet);
+  run_for(500ms);
+  EXPECT_FALSE(send(segment(0, tcp::rst | tcp::ack)).next_hop);
+  Segment later = packet;
+  later.ack += 128 << 10;
+  EXPECT_FALSE(send(later).next_hop);
+  gates[other].is_old = true;
+  open(other, segment(1));
+  run_for(500ms);
+  EXPECT_FALSE(send(segment(1)).next_hop);
+  EXPECT_EQ(gates[owner].packets.size(), 2);
+  EXPECT_EQ(gates[other].packets.size(), 1);
+}
+
+TEST_F(MovedClient, AsksIfAnotherGateClaimsItsTupleOrItsOwnIsSilent) {
+  open(owner, packet);
+  gates[other].claims.hold(claim_of(packet));
+  run_for(500ms);
+  EXPECT_FALSE(send(packet).next_hop);
+  gates[other].claims.release(claim_of(packet));
+  gates[owner].up = false;
+  run_for(2s);
+  forget_entries();
+  EXPECT_FALSE(send(packet).next_hop);
+}
+
+// Linux starts a port's next connection at least 65,537 further on. Here its cookie is the worst that it could be.
+TEST_F(MovedClient, NeitherAClaimNorAnEntryTakesLinuxsNextOrLastConnectionOnItsPort) {
+  for (uint32_t client = 0; client < 200; ++client) open(owner, segment(client));
+  run_for(500ms);
+  for (const bool is_tracked : {false, true}) {
+    for (uint32_t client = 0; client < 200; ++client) {
+      if (is_tracked) {
+        ASSERT_TRUE(offer(segment(client)).next_hop);
+      }
+      for (const int lead : {65'537, 70'000, 200'000, 4 * 65'537, -65'537, -200'000}) {
+        Segment stranger = segment(client);
+        stranger.seq += lead;
+        stranger.ack += 1;
+        ASSERT_FALSE(offer(stranger).next_hop) << lead;
+      }
     }
-  } while (poll());
+  }
 }
 
-INSTANTIATE_TEST_SUITE_P(Readers, Claims, ::testing::Bool());
+TEST_F(MovedClient, ItsEntryEndsWithItsSocketOrAsSoonAsAnotherGateHasOne) {
+  const ConnectionTable::Line line = open(owner, packet);
+  run_for(500ms);
+  ASSERT_TRUE(send(packet).next_hop);
+  gates[owner].claims.take_reading(line, {});
+  run_for(500ms);
+  EXPECT_FALSE(send(packet).next_hop);
+  ASSERT_TRUE(send(packet).next_hop) << "its gate has said that it is there after all";
+  open(other, packet);
+  run_for(500ms);
+  EXPECT_FALSE(offer(packet).next_hop);
+}
+
+struct Transfer : MovedClient {
+  Transfer() {
+    open(owner, packet);
+    run_for(500ms);
+    send(packet);
+  }
+};
+
+TEST_F(Transfer, AnUploadIsRepeatedFromAWholeWindowBackWithNoLookup) {
+  for (int window = 0; window < 50; ++window) {
+    for (const int step : {20 << 20, -(16 << 20), 16 << 20}) {
+      packet.seq += step;
+      ASSERT_EQ(send(packet).next_hop, gate_at(owner));
+    }
+  }
+}
+
+TEST_F(Transfer, ADownloadAsksAtItsFirstLeapAndNeverAgain) {
+  for (int leap = 0; leap < 200; ++leap) {
+    packet.ack += 16 << 20;
+    ASSERT_EQ(bool{send(packet).next_hop}, leap != 0);
+  }
+  EXPECT_EQ(gates[owner].packets.size(), 201);
+}
+
+TEST_F(Transfer, OneThatLeapsBothWaysIsNeverShortOfLookups) {
+  for (int leap = 0; leap < 300; ++leap, run_for(leap % 10 == 0 ? 10ms : 0ms)) {
+    packet.seq += 4 << 20;
+    packet.ack += 4 << 20;
+    send(packet);
+  }
+  EXPECT_EQ(gates[owner].packets.size(), 301);
+}
 
 }  // namespace
 }  // namespace hover::testing

@@ -16,10 +16,7 @@ struct CookieTest : ::testing::Test, SmallFleet {
   }
   [[nodiscard]] FlowHash hash_of(const Call& call) const { return hash_flow(keys.flow, call.flow); }
 
-  void claim(FlowHash hash) const {
-    const FilterEntry entry = FilterEntry::exact(Claim::exact(hash.high()));
-    filter_word_of(view, entry).set_bits(entry.mask);
-  }
+  void claim(FlowHash hash) { store.add(ClaimKey::of(hash), {}, {}); }
 
   // Each SYN goes by one balancer, and the rest by the other.
   void expect_no_lookups(uint32_t first_call) {
@@ -35,6 +32,7 @@ struct CookieTest : ::testing::Test, SmallFleet {
   }
 
   const TableView& view = balancers[1].view;
+  ClaimStore store{view};
 };
 
 TEST_F(CookieTest, ANewClientNeedsNoLookupAfterARebootOrARestartOrInALaterPeriod) {
@@ -79,7 +77,7 @@ TEST_F(CookieTest, OnlyTheTablesChoiceIsBelieved) {
   EXPECT_FALSE(decide(call.from_client()).next_hop);
 }
 
-TEST_F(CookieTest, ACookiePushesOutOnlyAnEntryThatNobodyClaims) {
+TEST_F(CookieTest, ACookiePushesOutOnlyAnEntryWhoseConnectionHasEnded) {
   const Call call = dial(Call(1, false));
   TrackingBucket& bucket = bucket_of(view, hash_of(call));
   for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {
@@ -88,17 +86,20 @@ TEST_F(CookieTest, ACookiePushesOutOnlyAnEntryThatNobodyClaims) {
   }
   EXPECT_FALSE(decide(call.from_client()).next_hop);
 
-  bucket.set(5, Tracked::make({remix(99)}, {}, {}));
+  bucket.set(3, Tracked::make({remix(99)}, {}, {}).outdated());
   EXPECT_TRUE(decide(call.from_client()).next_hop);
   for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {
-    EXPECT_EQ(bucket.get(way).hash_high(), (way == 5 ? hash_of(call) : FlowHash{remix(way)}).high());
+    EXPECT_TRUE(bucket.get(way).is_of(way == 3 ? hash_of(call) : FlowHash{remix(way)}));
   }
 }
 
 struct AckFlood : CookieTest {
-  // As with 9 million claims, one fake in 64 passes the filter.
+  // As when the table is far too small for the fleet, one fake in 64 may be claimed.
   AckFlood() {
-    for (uint32_t word = 0; word < 1U << view.tables().filter_bits; word += 64) view.filter_word(word).set(~0ULL);
+    ClaimTables& claims = view.tables().claims;
+    claims.has_spills.set(true);
+    for (uint32_t word = 0; word < Claim::buckets * BucketNotes::words_per_bucket; word += 64)
+      claims.notes.word(word).set(~0ULL);
   }
 
   // Returns how many of so many fakes, all within one tick, are given a lookup.
@@ -120,8 +121,9 @@ TEST_F(AckFlood, ALargerFloodDrawsNoMoreLookups) {
 }
 
 TEST_F(AckFlood, AClientThatSendsAgainGetsItsLookupAndOneFlowCannotTakeThemAll) {
-  const Call call = connect_many(1, false).front();
+  Call call = connect_many(1, false).front();
   run_for(1s);
+  call.server_seq += 1 << 20;  // It has outrun its claim.
   flood(100'000);
   EXPECT_EQ(decide(call.from_client()).reason, Drop::over_budget);
   run_for(200ms);

@@ -467,7 +467,7 @@ TEST_F(OffersInAFlood, AMovedSynIsOfferedToItsFormerGateThoughTheFloodRepeatsIts
   for (size_t gate = 0; gate < gates.size(); ++gate) {
     gates[gate].streams = true;
     if (gate == former) continue;
-    for (uint32_t bucket = 0; bucket < Claim::buckets; ++bucket) gates[gate].claims.hold({bucket << Claim::rest_bits});
+    for (uint32_t bucket = 0; bucket < Claim::buckets; ++bucket) gates[gate].claims.hold(ClaimKey::of_bucket(bucket));
     gates[gate].ailments = {{{syn.destination_port, true}, Ill::not_ready}};
   }
   run_for(2s);

@@ -268,7 +268,7 @@ TEST_F(Orphans, TheTrackedGateIsToldThoughItClaimsNothing) {
   own(3, other);
   run_for(500ms);
   send(other);
-  gates[3].claims = ClaimLog(2);
+  gates[3].claims = ConnectionTable(2);
   gates[3].judge = gates[second].judge;
   gates[3].bounces = true;
   run_for(6s);

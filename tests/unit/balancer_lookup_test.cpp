@@ -23,7 +23,7 @@ TEST_F(LookupTest, AnEmptyBalancerFindsEveryConnectionAfterAnyNumberOfChanges) {
   EXPECT_TRUE(balancers[1].machine->ready());
   expect_all_arrive(calls, 1);
   expect_all_arrive(calls, 1);
-  EXPECT_EQ(load(1).lookups, calls.size());
+  EXPECT_EQ(load(1).lookups, 0);
 }
 
 TEST_F(LookupTest, AHandshakeSurvivesItsBalancerAndItsBackendsDrain) {
@@ -84,8 +84,9 @@ TEST_F(LookupTest, AnEntryFollowsItsConnectionRoundTheSequenceSpace) {
 }
 
 TEST_F(LookupTest, AnUploadsWindowIsHeldWholeButCannotCrowdOutOtherLookups) {
-  const auto calls = connect_many(2);
+  auto calls = connect_many(2);
   run_for(500ms);
+  for (Call& call : calls) call.client_seq += 65'535;  // Within their windows, but beyond their claims.
   const auto deliveries_after_a_slow_answer = [&](size_t balancer, size_t upload_packets) {
     for (const Call& call : calls) cut(backend_address(call.backend), balancer_address(balancer));
     Segment upload = calls[0].from_client();

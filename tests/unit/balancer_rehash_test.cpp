@@ -63,10 +63,10 @@ TEST_F(Rehash, SynsThatMatchAClaimGoByTheTableOnceAFewHaveReachedTheProcess) {
 }
 
 TEST(DenseGate, StreamsItsClaimsAcrossALongRoundTripThoughPagesAreLost) {
-  constexpr uint32_t claims = 500'000;  // About 1,400 pages with the outline, or 42 s at one for each round trip.
+  constexpr uint32_t claims = 500'000;  // About 2,000 pages, or a minute at one for each round trip.
   BalancerRig rig(1, 2);
   rig.gates[0].streams = true;
-  for (uint32_t i = 0; i < claims; ++i) rig.gates[0].claims.hold(Claim::exact(i * 8'000));
+  for (uint32_t i = 0; i < claims; ++i) rig.gates[0].claims.hold(ClaimKey::of({remix(i)}));
   rig.network = [sent = 0](Ipv4 from, Ipv4 /*to*/) mutable -> std::optional<Duration> {
     if (from == BalancerRig::gate_at(0) && ++sent % 101 == 0) return std::nullopt;
     return from == BalancerRig::gate_at(0) ? 30ms : 0ms;

@@ -10,7 +10,7 @@
 #include "fleet/base/build_packet.hpp"
 #include "fleet/base/text.hpp"
 #include "fleet/channel/message_body.hpp"
-#include "gate/claims/claim_log.hpp"
+#include "gate/upgrade/short_pages.hpp"
 #include "lab/fleet/made_set.hpp"
 #include "os/files.hpp"
 #include "packet/tcp/cookie.hpp"
@@ -26,7 +26,8 @@ class BalancerRig {
 
   struct ScriptedGate {
     Channel channel;
-    ClaimLog claims{1};
+    ConnectionTable claims{1};
+    bool is_old = false;  // It tells of its claims as 0.6.1 does.
     std::function<LookupAnswer(const Lookup&)> judge = [](const Lookup& /*lookup*/) { return LookupAnswer{}; };
     bool up = true;
     bool bounces = false;
@@ -104,7 +105,7 @@ class BalancerRig {
     return {segment.source, segment.source_port, segment.destination_port};
   }
   [[nodiscard]] FlowHash hash_of(const Segment& segment) const { return hash_flow(keys_.flow, flow_of(segment)); }
-  [[nodiscard]] Claim claim_of(const Segment& segment) const { return Claim::exact(hash_of(segment).high()); }
+  [[nodiscard]] ClaimKey claim_of(const Segment& segment) const { return ClaimKey::of(hash_of(segment)); }
   [[nodiscard]] size_t tables_choice(const Segment& segment) const {
     const Tables& tables = nodes[0].view.tables();
     return index_of(place_syn(tables, hash_of(segment), tables.destination_of(flow_of(segment), hash_of(segment)).door)
@@ -121,6 +122,19 @@ class BalancerRig {
     gates[gate].judge = [flow = flow_of(segment), before = gates[gate].judge](const Lookup& lookup) {
       return lookup.flow == flow ? LookupAnswer{.ownership = Ownership::established} : before(lookup);
     };
+  }
+
+  // The same, and its claim has the numbers at which the segment stands. Returns its line.
+  ConnectionTable::Line open(size_t gate, const Segment& segment) {
+    ConnectionTable& table = gates[gate].claims;
+    own(gate, segment);
+    table.release(claim_of(segment));
+    const ConnectionTable::Line line = table.find_or_add(hash_of(segment)).first;
+    table.take_reading(line, {.state = SocketState::open,
+                              .receive_next = segment.seq,
+                              .send_unacked = segment.ack,
+                              .send_next = segment.ack});
+    return line;
   }
 
   // Gives the first balancer a client's packet, and returns what its packet path made of it.
@@ -297,36 +311,40 @@ class BalancerRig {
   }
 
   static void play(ScriptedGate& gate, const Received& received) {
-    std::visit(
-        Match{[&](const Poll& poll) {
-                ++gate.polls;
-                if (poll.confirmed_life != 0) gate.confirmed_life = poll.confirmed_life;
-                const GateStatus status{
-                    .accepting = true,
-                    .listening = true,
-                    .applied = poll.concerns,
-                    .life = gate.life,
-                    .unconfirmed_ms = gate.life != gate.confirmed_life ? std::optional(0U) : std::nullopt,
-                    .is_unwatched = gate.is_unwatched};
-                PollAnswer answer{poll.serial, {}, status, {}, Checkup{.ailments = gate.ailments}};
-                if (gate.arrivals) answer.arrivals = ArrivalCounts::of(gate.arrivals->read(received.from, gate.polls));
-                answer.claims = stream_pages(
-                    gate.streams ? poll : Poll{.cursor = poll.cursor},
-                    [&](const ClaimCursor& from) { return gate.claims.page_after(from, answer.room_for_claims()); },
-                    [&](const PollAnswer& early) { gate.channel.reply(received, early); });
-                gate.channel.reply(received, answer);
-              },
-              [&](const Query& query) {
-                std::ranges::copy(query.orphans, std::back_inserter(gate.orphans));
-                for (const Lookup& lookup : query.lookups) {
-                  gate.asked.push_back(lookup);
-                  LookupAnswer answer = gate.judge(lookup);
-                  answer.serial = lookup.serial;
-                  gate.channel.reply(received, Answers{.lookups = {answer}});
-                }
-              },
-              [](const auto& /*other*/) {}},
-        received.message);
+    std::visit(Match{[&](const Poll& poll) {
+                       ++gate.polls;
+                       if (poll.confirmed_life != 0) gate.confirmed_life = poll.confirmed_life;
+                       const GateStatus status{
+                           .accepting = true,
+                           .listening = true,
+                           .applied = poll.concerns,
+                           .life = gate.life,
+                           .unconfirmed_ms = gate.life != gate.confirmed_life ? std::optional(0U) : std::nullopt,
+                           .is_unwatched = gate.is_unwatched};
+                       PollAnswer answer{poll.serial, {}, status, {}, Checkup{.ailments = gate.ailments}};
+                       if (gate.arrivals)
+                         answer.arrivals = ArrivalCounts::of(gate.arrivals->read(received.from, gate.polls));
+                       answer.claims = stream_pages(
+                           gate.streams ? poll : Poll{.cursor = poll.cursor},
+                           [&](const ClaimCursor& from) {
+                             const size_t room = answer.room_for_claims();
+                             return gate.is_old ? upgrade::short_page_after(gate.claims, from, room)
+                                                : gate.claims.page_after(from, room);
+                           },
+                           [&](const PollAnswer& early) { gate.channel.reply(received, early); });
+                       gate.channel.reply(received, answer);
+                     },
+                     [&](const Query& query) {
+                       std::ranges::copy(query.orphans, std::back_inserter(gate.orphans));
+                       for (const Lookup& lookup : query.lookups) {
+                         gate.asked.push_back(lookup);
+                         LookupAnswer answer = gate.judge(lookup);
+                         answer.serial = lookup.serial;
+                         gate.channel.reply(received, Answers{.lookups = {answer}});
+                       }
+                     },
+                     [](const auto& /*other*/) {}},
+               received.message);
   }
 
   FleetConfig config_{.service = {.ipv6 = *parse_address("2001:db8:5::1"), .ports = {5222, 1883}},

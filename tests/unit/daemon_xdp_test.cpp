@@ -35,7 +35,9 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
     backends[6].machine.reset();
     cut(balancer_address(0), backend_address(7));
     run_for(1500ms);
-    std::ranges::copy(balancers[0].memory->bytes(), memory.bytes().begin());
+    const auto all = balancers[0].memory->bytes();
+    std::ranges::copy(all.first(memory.bytes().size()), memory.bytes().begin());
+    std::ranges::copy(all.subspan(memory.bytes().size()), claims.bytes().begin());
     tables.lease_ns.set(UINT64_MAX);  // A slow machine would outlast a real lease.
     exits_in(engine.map_pulse()).assume_one_router(0, router_mac);
   }
@@ -107,7 +109,8 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
 
   XdpEngine engine{TableLayout(config)};
   Mapping memory = engine.map_tables();
-  Tables& tables = TableLayout(config).view(memory.bytes()).tables();
+  Mapping claims = engine.map_claims();
+  Tables& tables = TableLayout(config).view(memory.bytes(), claims.bytes()).tables();
   std::vector<Call> calls;
   std::map<uint32_t, size_t> actions;
   DropCounts drops;

@@ -94,8 +94,12 @@ TEST_F(Messages, AFullPageOfClaimsFitsBesideAnyCheckup) {
     auto answer = widest<PollAnswer>();
     answer.checkup = {release(), std::vector(ailments, widest<Ailment>()), widest<Sealing>()};
     answer.findings.reset();
+    answer.claims.changes.clear();
     answer.claims.held.resize(answer.room_for_claims() - 50);
     answer.claims.released.resize(50);
+    EXPECT_EQ(carry(answer).size(), 1);
+    answer.claims.held = answer.claims.released = {};
+    answer.claims.changes.resize(answer.room_for_claims() * sizeof(Claim));
     EXPECT_EQ(carry(answer).size(), 1);
   }
 }

@@ -1,7 +1,7 @@
 // What a gate claims, and for how long.
 #include <set>
 
-#include "gate/claims/claims.hpp"
+#include "gate/claims/socket_reader.hpp"
 #include "unit/gate_part.hpp"
 
 namespace hover::testing {
@@ -28,18 +28,18 @@ struct Claiming : GatePart {
     bench.now += time;
     claims->tick(bench.clock_ms(), bench.now);
   }
-  std::set<uint32_t> published() {
+  std::set<uint64_t> published() {
     take_notices();
-    std::set<uint32_t> all;
+    std::set<uint64_t> all;
     for (ClaimPage page{.more = true}; page.more;) {
       page = claims->page_after(page.next);
-      for (const Claim claim : page.held) all.insert(claim.bits);
+      for (const ClaimChange& change : read_claim_changes(page.changes)) all.insert(change.key.bits);
     }
     return all;
   }
-  bool is_claimed(const Client& client) { return published().contains(Claim::exact(client.hash().high()).bits); }
+  bool is_claimed(const Client& client) { return published().contains(ClaimKey::of(client.hash()).bits); }
   bool is_bucket_claimed(const Client& client) {
-    return published().contains(Claim::exact(client.hash().high()).whole_bucket().bits);
+    return published().contains(ClaimKey::of(client.hash()).whole_bucket().bits);
   }
   Client connected() {
     Client client = next_client();
@@ -69,7 +69,7 @@ TEST_F(Claiming, AHandshakesBucketIsClaimedForAsLongAsItsCookieIsGoodAlsoByTheNe
 TEST_F(Claiming, AFloodLeavesNothingThatGrowsWithItsSize) {
   pass({});
   flood(100'000);
-  EXPECT_TRUE(std::ranges::all_of(published(), [](uint32_t bits) { return Claim{bits}.is_whole_bucket(); }));
+  EXPECT_TRUE(std::ranges::all_of(published(), [](uint64_t bits) { return ClaimKey{bits}.is_whole_bucket(); }));
   EXPECT_FALSE(claims->store(bench.now));
   for (int turn = 0; turn < 2; ++turn) pass(cookie_lifetime_ms * 1ms);
   EXPECT_THAT(published(), IsEmpty());
@@ -228,6 +228,85 @@ TEST_F(Claiming, AbortsDoNotPileUpWithoutBound) {
   socket_dump(2);
   pass(1ms);
   EXPECT_NEAR(published().size(), 65'536, 10);
+}
+
+struct Reading : Claiming {
+  void read(Duration time = 100ms) {
+    take_notices();
+    for (const Instant end = bench.now + time; bench.now < end;) reader.tick(100ms, bench.now += 100ms);
+  }
+  // What a balancer that has followed all along is told now.
+  std::vector<ClaimChange> news() {
+    const ClaimPage page = claims->page_after(cursor);
+    cursor = page.next;
+    std::vector<ClaimChange> changes = read_claim_changes(page.changes);
+    std::erase_if(changes, [](const ClaimChange& change) { return change.key.is_whole_bucket(); });
+    return changes;
+  }
+
+  SocketReader reader{bench.view(), bench.host, *claims};
+  ClaimCursor cursor = claims->page_after({}).next;
+};
+
+TEST_F(Reading, BalancersHearOnceOfAConnectionThatOpensAndAtOnceOfOneThatHasGone) {
+  const Client client = connected();
+  read();
+  const SocketView socket = bench.host.sockets.at(client.flow);
+  const ClaimKey key = ClaimKey::of(client.hash());
+  EXPECT_EQ(news(), (std::vector<ClaimChange>{{key, RoughNumbers::of(socket.receive_next - 1, socket.send_next)}}));
+  claims->take({.flow = client.flow, .kind = Notice::Kind::closing});
+  bench.vanish(client.flow);
+  read();
+  EXPECT_FALSE(is_claimed(client));
+}
+
+TEST_F(Reading, AnAbortedConnectionLosesItsNumbersAndKeepsItsClaimForAnHour) {
+  const Client client = connected();
+  read();
+  news();
+  bench.abort(client.flow);
+  read();
+  EXPECT_EQ(news(), (std::vector<ClaimChange>{{ClaimKey::of(client.hash()), {}, ClaimChange::Kind::renew}}));
+  pass(59min);
+  EXPECT_TRUE(is_claimed(client));
+  pass(1min);
+  EXPECT_FALSE(is_claimed(client));
+}
+
+TEST_F(Reading, AClaimIsRenewedBeforeAChatOutrunsItAndNotWhileATransferWould) {
+  const Client client = connected();
+  read();
+  RoughNumbers told = news().at(0).numbers;
+  auto& socket = bench.host.sockets.at(client.flow);
+  size_t renewals = 0;
+  const auto send = [&](uint32_t bytes) {
+    socket.send_next = socket.send_unacked += bytes;
+    read(1s);
+    for (const ClaimChange& change : news()) told = change.numbers, ++renewals;
+  };
+  for (int second = 0; second < 600; ++second) {
+    send(1'000);
+    ASSERT_TRUE(told.fit(socket.receive_next, socket.send_next));
+  }
+  EXPECT_LE(std::exchange(renewals, 0), 10);
+  for (int second = 0; second < 20; ++second) send(1 << 20);
+  EXPECT_EQ(renewals, 0);
+  for (int second = 0; second < 5; ++second) send(0);
+  EXPECT_TRUE(told.fit(socket.receive_next, socket.send_next));
+}
+
+TEST_F(Reading, ADumpDoesNotBringBackAConnectionThatWentWhileItWasTaken) {
+  const Client client = connected();
+  read();
+  claims->begin_socket_dump();
+  const std::vector<SocketEntry> listed = bench.host.socket_dump();
+  claims->take({.flow = client.flow, .kind = Notice::Kind::closing});
+  bench.vanish(client.flow);
+  read();
+  claims->finish_socket_dump(listed, bench.now);
+  EXPECT_EQ(claims->connections(), 0);
+  read();
+  EXPECT_FALSE(is_claimed(client));
 }
 
 TEST_F(Claiming, TwoFilesJoinThoughOneIsCutShortOrMissing) {

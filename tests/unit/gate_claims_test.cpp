@@ -8,6 +8,12 @@
 namespace hover {
 namespace {
 
+std::vector<ClaimKey> keys_in(const ClaimPage& page) {
+  std::vector<ClaimKey> keys;
+  for (const ClaimChange& change : read_claim_changes(page.changes)) keys.push_back(change.key);
+  return keys;
+}
+
 class GateClaims : public testing::Test {
  protected:
   void take(Notice::Kind kind) {
@@ -66,12 +72,12 @@ TEST_F(GateClaims, AHandshakesBucketIsClaimedForAnHourAfterARebootButNotAfterARe
   disk = claims.store({}).value();
   GateMemory later{{1}};
   GateTables& empty = *later.view().tables;
-  EXPECT_TRUE(Claims(empty, 3, disk, {}).page_after({}).held.empty());
+  EXPECT_TRUE(keys_in(Claims(empty, 3, disk, {}).page_after({})).empty());
   ++empty.life;
   Claims next(empty, 3, disk, {});
-  EXPECT_EQ(next.page_after({}).held, std::vector{Claim::exact(hash.high()).whole_bucket()});
+  EXPECT_EQ(keys_in(next.page_after({})), std::vector{ClaimKey::of(hash).whole_bucket()});
   next.tick(0, Instant{1h});
-  EXPECT_TRUE(next.page_after({}).held.empty());
+  EXPECT_TRUE(keys_in(next.page_after({})).empty());
 }
 
 TEST_F(GateClaims, ADenseBackendsDeadlinePushesOutNoClaim) {
@@ -109,8 +115,8 @@ TEST_F(GateClaims, AHandshakeThatCameRoundTheGateIsClaimedThoughItsNoticeIsLost)
                                  .destination_port = flow.client_port,
                                  .flags = tcp::syn | tcp::ack});
   std::ignore = let_out(memory.view(), {}, syn_ack, 0);
-  const Claim bucket = Claim::exact(hash_flow(tables.key, flow).high()).whole_bucket();
-  EXPECT_EQ(claims.page_after({}).held, std::vector{bucket});
+  const ClaimKey bucket = ClaimKey::of(hash_flow(tables.key, flow)).whole_bucket();
+  EXPECT_EQ(keys_in(claims.page_after({})), std::vector{bucket});
 }
 
 }  // namespace

@@ -1,91 +1,71 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
-#include <functional>
-#include <memory>
 #include <vector>
 
-#include "balancer/claims/claim_shard.hpp"
-#include "balancer/claims/outline.hpp"
-#include "fleet/messages/messages.hpp"
-#include "packet/balancer/tables.hpp"
+#include "balancer/claims/claim_store.hpp"
+#include "fleet/messages/claim_changes.hpp"
 
 namespace hover {
 
-// Every gate's claims, and the filter that is derived from them for the packet path.
-// A claim that has outlived its connection costs one needless question, so stale ones are removed at leisure.
+// Every gate's claims, as their pages tell of them.
+//
+// Each snapshot of a gate's begins a generation. The last one's claims still say whom to ask until the snapshot is
+// whole. Then they are void, and a sweep removes those that it has not replaced.
 class ClaimIndex {
  public:
-  explicit ClaimIndex(const TableView& view);
+  explicit ClaimIndex(const TableView& view) : view_(view), store_(view) {}
 
-  // Calls `work(part)` for each part below `parts`, on any threads, and returns when all have ended. Without one, the
-  // caller's thread does all the work.
-  using Spread = std::function<void(size_t parts, absl::FunctionRef<void(size_t)> work)>;
-  void set_spread(Spread spread) { spread_ = std::move(spread); }
+  // A snapshot is to come. Until the first that are awaited have, the packet path is told that the table lacks them.
+  void await(BackendId gate);
 
-  // Calls for a snapshot, and returns the cursor that asks for it. The first gates that are awaited give outlines too,
-  // and until their claims have come the packet path is told that the filter lacks them.
-  [[nodiscard]] ClaimCursor await(BackendId gate);
-
-  // Its claims can be found by the end of the next tick.
-  void apply(BackendId gate, const ClaimPage& page);
+  // It must be the gate's next page. Returns false, and takes none of it, if a snapshot has to wait for the sweep.
+  bool apply(BackendId gate, const ClaimPage& page);
 
   // Voids all of one gate's claims.
   void forget(BackendId gate);
 
-  // Takes in the pages that have come, and removes a bounded number of stale claims.
+  // Removes a bounded number of void claims.
   void tick();
 
   // Calls `visit(gate, exact)` for each gate that claims this hash exactly, or claims its whole bucket.
-  void for_each_claimant(uint32_t hash_high, auto visit) const {
-    const Claim wanted = Claim::exact(hash_high);
-    const ClaimBucket& bucket = shard_of(wanted).bucket_of(wanted);
-    bucket.prefetch();
-    bucket.for_each_holder(wanted,
-                           [&](ClaimShard::Holder holder, bool exact) { visit(ClaimShard::gate_of(holder), exact); });
-  }
+  void for_each_claimant(FlowHash hash, absl::FunctionRef<void(BackendId, bool)> visit) const;
 
-  // Calls `visit(gate, weight)` for each gate whose outline has this hash, and whose snapshot has not come as far.
-  void for_each_outlined(uint32_t hash_high, auto visit) const {
-    const Claim wanted = Claim::exact(hash_high);
-    outline_.for_each_gate(wanted, [&](BackendId gate, uint8_t weight) {
-      if (wanted.bits >= claimants_[index_of(gate)].told_below) visit(gate, weight);
-    });
-  }
-
-  // Changes whenever the bucket of this hash gains a claim.
-  [[nodiscard]] uint16_t edition(uint32_t hash_high) const { return shard_of({hash_high}).edition({hash_high}); }
-
-  // Every gate has told of its claims below this one, unless it is silent or excused.
+  // Every gate has told of the hashes whose high halves are less, unless it is silent or excused.
   [[nodiscard]] uint64_t told_below(absl::FunctionRef<bool(BackendId)> is_excused) const;
 
-  // Whether all of an outline that has come was kept.
-  [[nodiscard]] bool keeps_outlines() const { return outline_.is_whole(); }
-
-  [[nodiscard]] size_t size() const;
-  // How many bytes it has for claims. It visits every bucket.
-  [[nodiscard]] size_t capacity() const;
+  [[nodiscard]] size_t size() const { return size_; }
+  [[nodiscard]] size_t spills() const { return store_.spills(); }
 
  private:
+  struct Generation {
+    uint32_t claims = 0;
+    bool has_short_keys = false;
+  };
   struct Claimant {
     uint64_t told_below = ClaimCursor::complete;
-    bool has_claimed = false;
+    std::array<Generation, Holder::generations> generations;
+    std::optional<Holder> present;
+    std::optional<Holder> former;  // Until the present one's snapshot is whole.
   };
 
-  [[nodiscard]] ClaimShard& shard_of(Claim claim) const { return *shards_[claim.bucket() / ClaimShard::buckets]; }
-  void void_claims(BackendId gate);
-  void settle(absl::FunctionRef<void(ClaimShard&)> and_then = [](ClaimShard& /*shard*/) {});
-  void narrow_outline();
+  [[nodiscard]] Generation& generation_of(Holder holder) {
+    return claimants_[index_of(holder.gate())].generations.at(holder.generation());
+  }
+  [[nodiscard]] bool begin_generation(BackendId gate);
+  void end_generation(std::optional<Holder>& holder);
+  void take(const Claimant& claimant, const ClaimChange& change);
+  void remove(ClaimKey key, Holder holder);
+  void outdate_entry(BackendId gate, const ClaimChange& change) const;
+  void sweep();
 
   TableView view_;
-  Spread spread_;
-  std::vector<std::unique_ptr<ClaimShard>> shards_;
-  std::vector<Claimant> claimants_{max_backends};
-  std::vector<uint8_t> generations_ = std::vector<uint8_t>(max_backends);
-  Outline outline_;
-  size_t queued_ = 0;                                     // Claims that the shards have yet to settle.
-  std::vector<std::pair<BackendId, uint64_t>> progress_;  // Each gate's `told_below` once they have.
+  ClaimStore store_;
+  std::vector<Claimant> claimants_;                                                            // By id.
+  std::vector<bool> is_void_ = std::vector<bool>(size_t{max_backends} * Holder::generations);  // By Holder.
+  size_t size_ = 0;
+  size_t voids_ = 0;  // Of those.
+  uint32_t next_part_ = 0;
+  bool has_awaited_ = false;
 };
 
 }  // namespace hover

@@ -8,7 +8,7 @@ namespace {
 constexpr uint32_t max_hurried = 1024;
 
 // A tick reads every answer that has come, and lookups wait meanwhile. So many pages take about 10 ms.
-constexpr uint32_t pages_per_tick = 256;
+constexpr uint32_t pages_per_tick = 1'024;
 constexpr uint32_t least_pages_per_tick = 32;
 
 }  // namespace
@@ -16,18 +16,17 @@ constexpr uint32_t least_pages_per_tick = 32;
 void ClaimSync::reset(BackendId id, bool is_member, bool keeps_claims) {
   gates_.resize(std::max<size_t>(gates_.size(), index_of(id) + 1));
   Source& gate = gates_[index_of(id)];
-  if (!keeps_claims || gate.cursor.told_below() < ClaimCursor::complete) index_.forget(id);
+  if (!keeps_claims || !gate.cursor.is_complete()) index_.forget(id);
   end_hurry(gate);
   gate = {.complete_at = is_member ? Instant::min() : Instant::max()};
-  if (is_member) gate.cursor = index_.await(id);
+  if (is_member) index_.await(id);
   complete_at_ = heard_at_ = Instant::min();
 }
 
 void ClaimSync::fill(BackendId id, Poll& poll) {
   Source& gate = gates_[index_of(id)];
   end_hurry(gate);
-  // While others are still giving their outlines, a page of this one's claims would only put off being ready.
-  poll.wants_claims = !gate.can_wait() || !has_urgent();
+  poll.wants_claims = poll.reads_numbers = true;
   poll.cursor = gate.cursor;
   poll.early_pages = early_pages_;
   gate.last_poll = poll.serial;
@@ -38,7 +37,6 @@ void ClaimSync::take(BackendId id, const PollAnswer& answer, std::optional<Insta
   const bool ends_stream = gate.pages_awaited > 1 && answer.serial == gate.last_poll;
   end_hurry(gate);
   const ClaimPage& page = answer.claims;
-  if (page.follows == ClaimCursor{} && gate.can_wait()) ask_soon(id);
   if (!apply(id, page)) {
     if (ends_stream && page.follows.log != 0) ask_soon(id);  // An early page was lost or overtaken.
   } else if (page.more) {
@@ -51,12 +49,10 @@ void ClaimSync::take(BackendId id, const PollAnswer& answer, std::optional<Insta
 // Returns false if it is not the gate's next page.
 bool ClaimSync::apply(BackendId id, const ClaimPage& page) {
   Source& gate = gates_[index_of(id)];
-  if (page.follows != gate.cursor) return false;
-  index_.apply(id, page);
+  if (page.follows != gate.cursor || page.next.log == 0 || !index_.apply(id, page)) return false;
   gate.cursor = page.next;
   gate.has_more = page.more;
-  const bool ends_outline = page.kind == PageKind::outline && !page.next.is_outlining() && index_.keeps_outlines();
-  if (ends_outline || page.kind == PageKind::delta || !page.more) gate.has_enough = true;
+  if (page.next.is_complete()) gate.has_enough = true;
   return true;
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "balancer/claims/claim_index.hpp"
+#include "fleet/messages/messages.hpp"
 
 namespace hover {
 
@@ -47,8 +48,11 @@ class ClaimSync {
   // Whether the next poll of some gate waits for an answer.
   [[nodiscard]] bool is_paging() const { return hurried_[0] + hurried_[1] != 0; }
 
-  // Whether the gate has given enough for this balancer to take traffic: its outline, or all its claims.
+  // Whether the gate has given a whole snapshot, and has answered since this balancer last started over.
   [[nodiscard]] bool has_enough(BackendId id) const { return gates_[index_of(id)].has_enough; }
+  [[nodiscard]] bool is_in_snapshot(BackendId id) const {
+    return gates_[index_of(id)].cursor.log != 0 && !gates_[index_of(id)].cursor.is_complete();
+  }
   // Every member has given all the claims that it had at this time. It stands still while one is silent.
   [[nodiscard]] Instant complete_at() const { return complete_at_; }
   // The same, but for the members that were excused at the last tick.
@@ -65,8 +69,6 @@ class ClaimSync {
     // Whether it is urgent: the gate had not given enough when it joined the queue.
     std::optional<bool> queued;
     std::optional<bool> hurried;
-
-    [[nodiscard]] bool can_wait() const { return has_enough && cursor.least_unsent() < ClaimCursor::complete; }
   };
 
   [[nodiscard]] bool has_urgent() const { return hurried_[1] != 0 || !queues_[1].empty(); }

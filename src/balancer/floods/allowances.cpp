@@ -33,8 +33,8 @@ constexpr uint32_t calm_per_second = 250'000;
 constexpr uint32_t second_tries_per_second = 50'000;
 constexpr Duration turn_time = 100ms;  // Under any client's timeout.
 
-// Each of these asks two gates or more, so this is about what the thread can do.
-constexpr uint32_t early_per_second = 30'000;
+// About what the thread can do.
+constexpr uint32_t passed_up_per_second = 30'000;
 
 // At most a fifth of a second's worth is saved up.
 void top_up(Credit& credit, uint32_t per_second, Duration elapsed) {
@@ -85,7 +85,7 @@ void Allowances::tick(Duration elapsed, Engine first) {
     const std::span<Credits> set = set_of(tables_, of_spared);
     const uint32_t best_effort = best_effort_rate(of_spared, elapsed);
     for (Credits& credits : set) top_up(credits.best_effort, best_effort, std::min(elapsed, longest_paid_tick));
-    top_up(set[static_cast<int>(Engine::sockets)].passed_up, first == Engine::xdp ? early_per_second : 0, elapsed);
+    top_up(set[static_cast<int>(Engine::sockets)].passed_up, first == Engine::xdp ? passed_up_per_second : 0, elapsed);
   }
   for (Credits& credits : tables_.credits) {
     top_up(credits.handshakes, handshakes_per_second, elapsed);
@@ -97,7 +97,6 @@ void Allowances::tick(Duration elapsed, Engine first) {
     top_up(credits.fragments, fragments_per_second, elapsed);
     top_up(credits.calm, calm_per_second, elapsed);
     top_up(credits.second_tries, second_tries_per_second, elapsed);
-    top_up(credits.early, early_per_second, elapsed);
   }
   since_turn_ += elapsed;
   if (since_turn_ < turn_time) return;

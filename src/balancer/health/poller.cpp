@@ -479,7 +479,7 @@ void Poller::start_over() {
   }
 }
 
-bool Poller::caught_up(bool needed) const {
+bool Poller::caught_up(bool needed, bool is_overdue) const {
   const bool hurries = needed && std::ranges::any_of(gates_, &Watched::was_reached);
   return std::ranges::all_of(members_, [&](const auto& member) {
     const BackendId id = member.second;
@@ -487,7 +487,8 @@ bool Poller::caught_up(bool needed) const {
     const bool tried = gate.was_reached || gate.unreached;
     // A poll that only brought the link up, and is being followed by another, was not missed.
     const bool overdue = gate.misses > 1 && !gate.said_hello && !claims_.is_queued(id) && !claims_.is_hurried(id);
-    return (claims_.has_enough(id) && tried) || gate.silent() || (hurries && overdue);
+    const bool has_enough = claims_.has_enough(id) || (is_overdue && claims_.is_in_snapshot(id));
+    return (has_enough && tried) || gate.silent() || (hurries && overdue);
   });
 }
 

@@ -78,7 +78,8 @@ class Poller {
   // Whether every gate has given all its claims and had its data port tried, or has been found silent. A balancer that
   // is `needed` stops waiting for a gate at its first missed poll, unless it has reached none: then it is likely cut
   // off itself, and cannot tell the backends that serve from the others.
-  [[nodiscard]] bool caught_up(bool needed) const;
+  // One that is `overdue` itself waits only for each gate's first page.
+  [[nodiscard]] bool caught_up(bool needed, bool is_overdue = false) const;
   // Whether the gate has missed a poll and answered none. It may be too early to call it silent.
   [[nodiscard]] bool has_only_missed(BackendId id) const;
 
@@ -86,7 +87,7 @@ class Poller {
   [[nodiscard]] Instant claims_complete_at() const { return claims_.complete_at(); }
   // The same, but for those that are silent.
   [[nodiscard]] Instant claims_heard_at() const { return claims_.heard_at(); }
-  // Visits the members that have given neither their claims nor an outline of them.
+  // Visits the members that have not given all their claims.
   void for_each_without_claims(const auto& visit) const {
     for (const auto& [address, id] : members_) {
       if (!claims_.has_enough(id)) visit(id);

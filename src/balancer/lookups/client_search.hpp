@@ -11,7 +11,7 @@ namespace hover {
   ClientFound found{request.serial};
   Flow flow = request.first;
   for (uint32_t tried = 0; tried < FindClient::ports; ++tried, ++flow.client_port) {
-    claims.for_each_claimant(hash_flow(key, flow).high(), [&](BackendId gate, bool exact) {
+    claims.for_each_claimant(hash_flow(key, flow), [&](BackendId gate, bool exact) {
       if (!exact || found.gates.size() == ClientFound::max_claimants || index_of(gate) >= set.backends.size()) return;
       if (const Backend& backend = set.backends[index_of(gate)]; backend.is_member()) {
         found.client_ports.push_back(flow.client_port);

@@ -8,7 +8,6 @@ void Inquiry::pose(const TableView& view, const Arrival& arrival, uint64_t seria
   hash_ = arrival.hash;
   expects_reply_ = question_.proof == Proof::seq_and_ack && !packet.has(tcp::rst);
   has_timestamp_ = packet.timestamp_at != 0;
-  gathered_.reset();
   named_.clear();
   gone_.clear();
   for_each_cookie_owner(hash_, packet, [&](BackendId id) {
@@ -78,15 +77,10 @@ void Inquiry::heed_cookie(const TableView& view, Instant booted_since) {
 
 // Any ACK names some gate. If that were enough to ask it, a blind ACK would have to guess only the cookie's seal.
 void Inquiry::gather(const TableView& view, const ClaimIndex& claims) {
-  const uint16_t edition = claims.edition(hash_.high());
-  if (std::exchange(gathered_, edition) == edition) return;
-  claims.for_each_claimant(hash_.high(), [&](BackendId gate, bool exact) {
+  lacks_claims_ = view.tables().is_unfiltered(hash_);
+  claims.for_each_claimant(hash_, [&](BackendId gate, bool exact) {
     ends_handshake_ = ends_handshake_ || (!exact && is_named(gate));
     if (exact || wide_ || is_named(gate)) consider(view, gate, exact ? &Candidate::claims : &Candidate::claims_bucket);
-  });
-  if (std::exchange(has_outlined_, true)) return;
-  claims.for_each_outlined(hash_.high(), [&](BackendId gate, uint8_t weight) {
-    if (Candidate* candidate = consider(view, gate, &Candidate::outlined)) candidate->weight = weight;
   });
 }
 
@@ -122,9 +116,9 @@ void Inquiry::note(BackendId gate, const LookupAnswer& answer) {
 // even if that gate has left or has forgotten it.
 std::optional<BackendId> Inquiry::weak_owner() const {
   const auto may_yet_own = [](const Candidate& one) {
-    return (one.has_evidence() || one.outlined) && !one.answered && !one.half_open && !one.remnant;
+    return one.has_evidence() && !one.answered && !one.half_open && !one.remnant;
   };
-  if (any(may_yet_own)) return {};
+  if (any(may_yet_own) || (lacks_claims_ && !any(&Candidate::has_evidence))) return {};
   const bool stamped = any(&Candidate::stamped);
   const auto* owner = std::ranges::find_if(candidates_, [&](const Candidate& one) {
     return one.half_open && (one.stamped || one.claims || (!stamped && (one.tracked || !is_tracked_)));
@@ -155,16 +149,6 @@ std::optional<Tracked> Inquiry::entry_for(BackendId owner) const {
   return Tracked::make(hash_, numbers, owner, has_timestamp_ ? !is_its_stamp : foreign_to_ == owner);
 }
 
-const Inquiry::Candidate* Inquiry::heaviest_unasked() const {
-  const Candidate* heaviest = nullptr;
-  for (const Candidate& one : candidates_) {
-    if (one.is_only_outlined() && !one.asked && one.asks < max_asks &&
-        (heaviest == nullptr || one.weight > heaviest->weight))
-      heaviest = &one;
-  }
-  return heaviest;
-}
-
 // A handshake's later segment can match an old connection's claim or entry, but only its own gate's stamp.
 // Failing all evidence, a gate that the cookie names checks the seal itself.
 bool Inquiry::is_told_of_orphan(const Candidate& candidate) const {
@@ -175,14 +159,13 @@ bool Inquiry::is_told_of_orphan(const Candidate& candidate) const {
 bool Inquiry::all_rivals_answered(const TableView& view) const {
   if (!any(&Candidate::has_record)) return all_answered();
   return !any([&](const Candidate& one) {
-    return !one.answered &&
-           (one.has_evidence() || one.claims_bucket || one.outlined || !view.tables().route(one.gate).silent);
+    return !one.answered && (one.has_evidence() || one.claims_bucket || !view.tables().route(one.gate).silent);
   });
 }
 
 bool Inquiry::is_denied(const TableView& view) const {
-  return !unsure_ && !any([&](const Candidate& one) {
-    return one.answered ? one.remnant : one.has_evidence() || one.outlined || !view.tables().route(one.gate).silent;
+  return !unsure_ && !lacks_claims_ && !any([&](const Candidate& one) {
+    return one.answered ? one.remnant : one.has_evidence() || !view.tables().route(one.gate).silent;
   });
 }
 

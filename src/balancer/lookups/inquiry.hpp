@@ -22,8 +22,6 @@ class Inquiry {
     bool remnant = false;
     bool claims_bucket = false;
     bool long_odds = false;  // Only the table points to it, and not the packet.
-    bool outlined = false;   // It has connections near this one, and its claims have yet to come.
-    uint8_t weight = 0;      // Of those connections, as in PatchSketch.
     // The evidence that it opened the connection.
     bool claims = false;
     bool stamped = false;
@@ -34,7 +32,6 @@ class Inquiry {
     // 11,000.
     [[nodiscard]] bool has_record() const { return stamped && claims; }
     [[nodiscard]] bool has_evidence() const { return claims || stamped || tracked; }
-    [[nodiscard]] bool is_only_outlined() const { return outlined && !has_evidence(); }
   };
 
   explicit Inquiry(const Poller& poller) : poller_(&poller) {}
@@ -42,13 +39,10 @@ class Inquiry {
   // Makes this packet the question, and takes in the gates that it and the tables point to.
   void pose(const TableView& view, const Arrival& arrival, uint64_t serial);
 
-  // Takes in the exact claimants and those that may turn out to be, and the bucket's if the cookie names them or the
+  // Takes in the exact claimants, and the bucket's if the cookie names them or the
   // inquiry has been widened.
   void gather(const TableView& view, const ClaimIndex& claims);
-  void widen() {
-    wide_ = true;
-    gathered_.reset();
-  }
+  void widen() { wide_ = true; }
 
   // Takes in the gate of a peer's tracking entry.
   void recall(const TableView& view, BackendId gate);
@@ -79,9 +73,6 @@ class Inquiry {
 
   // None if nothing more is to come for `owner`.
   [[nodiscard]] std::optional<Tracked> entry_for(BackendId owner) const;
-
-  // Of the candidates that are only outlined. Null if there is none.
-  [[nodiscard]] const Candidate* heaviest_unasked() const;
 
   // The question, as it is shown to a gate that may reset its client.
   [[nodiscard]] Orphan orphan() const { return {question_.flow, question_.seq, question_.ack, stamp_}; }
@@ -123,10 +114,9 @@ class Inquiry {
   absl::InlinedVector<Candidate, 2> candidates_;
   std::optional<BackendId> foreign_to_;  // The backend of the flow's entry, if that is foreign.
   std::optional<BackendId> presumed_;    // The gate that silent_owner() may name.
-  std::optional<uint16_t> gathered_;     // The edition of the claims that the candidates are from.
   std::optional<BackendId> list_sender_;
   std::optional<BackendId> spared_;  // A gate that is never a candidate.
-  bool has_outlined_ = false;
+  bool lacks_claims_ = false;        // The owner's may be among those that have yet to come.
   bool has_timestamp_ = false;
   bool is_tracked_ = false;     // Even to a backend that is no candidate, since it left long ago.
   bool expects_reply_ = false;  // RSTs and ICMP errors are not followed by more, and are not answered.

@@ -51,8 +51,8 @@ constexpr size_t packets_per_lookup = 8;
 constexpr uint8_t sure_lookups_per_flow = 2;
 constexpr size_t lookups_per_gate = 1'024;
 constexpr uint8_t lookups_per_flow_per_second = 32;
-// A fast download's ACKs leap more often than that. A gate that answers can then say where the flow is, and a silent
-// one cannot. So the flows of silent gates share this many more lookups.
+// A transfer that is fast both ways leaps beyond its entry more often than that. So the flows whose gates confirm their
+// leaps, or are silent and cannot, share this many more lookups.
 constexpr double leaps_per_second = 5'000;
 constexpr size_t flow_slots = 1 << 16;
 
@@ -118,18 +118,21 @@ void Lookups::hold(SlowTask slow_task, const Arrival& arrival, ByteView bytes, I
     return;
   }
   Pending& pending = found->second;
-  pending.likely_real = pending.likely_real || slow_task == SlowTask::reserved_lookup;
   const bool earlier = after(pending.inquiry.question().seq, arrival.packet.seq);
   const bool stalled = pending.rounds >= usual_rounds && !pending.inquiry.all_answered();
   if ((earlier || stalled) && begin(key, slow_task, arrival, bytes, now, now) == Drop::none) return;
   join(pending, slow_task, arrival, bytes, now);
 }
 
+// RSTs count apart, since those of an aborted call can be followed at once by the next call's handshake.
+uint8_t& Lookups::lookups_begun(FlowHash hash, bool is_reset) {
+  return by_flow_[(hash.low() + (is_reset ? 1 : 0)) % flow_slots];
+}
+
 // Takes over the packets of any lookup with this key, unless it is refused.
 Drop Lookups::begin(uint64_t key, SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant came_at,
                     Instant now) {
-  // RSTs count apart, since those of an aborted call can be followed at once by the next call's handshake.
-  uint8_t& begun = by_flow_[(arrival.hash.low() + (arrival.packet.has(tcp::rst) ? 1 : 0)) % flow_slots];
+  uint8_t& begun = lookups_begun(arrival.hash, arrival.packet.has(tcp::rst));
   if (begun == lookups_per_flow_per_second) {
     ++begun;
     locate(arrival);
@@ -149,10 +152,7 @@ Drop Lookups::begin(uint64_t key, SlowTask slow_task, const Arrival& arrival, By
   const auto is_rival = [&](const Candidate& candidate) { return candidate.claims && !is_silent(candidate.gate); };
   if (slow_task == SlowTask::doubt && claimed && !inquiry.any(is_rival) && !inquiry.ends_handshake()) return Drop::none;
 
-  // The filter on the packet path passes a few fakes that the claims themselves do not.
-  fresh.likely_real = slow_task == SlowTask::reserved_lookup;
-  const bool came_again_early = fresh.likely_real && inquiry.any(&Candidate::outlined);
-  fresh.reserved = claimed || came_again_early || inquiry.ends_handshake() || arrival.bounced;
+  fresh.reserved = claimed || inquiry.ends_handshake() || arrival.bounced;
   if (is_of_lost_backend(inquiry)) {
     if (!admit_orphan(fresh)) return Drop::no_owner;
     fresh.is_orphan = true;
@@ -183,7 +183,7 @@ bool Lookups::is_of_lost_backend(const Inquiry& inquiry) const {
   const auto may_be_live = [&](const Candidate& one) {
     if (poller_.has_departed(one.gate)) return false;
     const Route route = view_.tables().route(one.gate);
-    return one.stamped || one.tracked || one.outlined || (one.claims && (!route.silent || route.programs_run));
+    return one.stamped || one.tracked || (one.claims && (!route.silent || route.programs_run));
   };
   return was_open(inquiry) && !inquiry.any(may_be_live);
 }
@@ -242,7 +242,7 @@ void Lookups::show_to_closed_record(Inquiry& inquiry) {
 
 // The client's own packets then follow an entry, and need no lookup.
 void Lookups::locate(const Arrival& arrival) {
-  claims_.for_each_claimant(arrival.hash.high(), [&](BackendId gate, bool exact) {
+  claims_.for_each_claimant(arrival.hash, [&](BackendId gate, bool exact) {
     if (exact && repeats_.spend()) poller_.send(gate, Query{.locates = {arrival.packet.inbound_flow()}});
   });
 }
@@ -312,20 +312,7 @@ std::vector<Lookups::Held> Lookups::release(PendingMap::iterator found) {
   return held;
 }
 
-bool Lookups::may_yet_own(const Candidate& one) const {
-  return (one.claims || one.outlined) && !one.answered && !is_silent(one.gate);
-}
-
-// Those that are only outlined are asked one at a time, the heaviest first, and the next when all have said no or a
-// round has passed.
-const Candidate* Lookups::next_outlined(const Pending& pending, bool is_new_round) {
-  const auto is_awaited = [&](const Candidate& one) { return may_yet_own(one) && (one.asked || one.claims); };
-  const bool awaits_another = pending.inquiry.any(is_awaited);
-  if (!is_new_round && awaits_another) return nullptr;
-  const Candidate* next = pending.inquiry.heaviest_unasked();
-  if (next == nullptr || (awaits_another && !impatience_.spend())) return nullptr;
-  return pending.likely_real || long_shots_.spend() ? next : nullptr;
-}
+bool Lookups::may_yet_own(const Candidate& one) const { return one.claims && !one.answered && !is_silent(one.gate); }
 
 // A claimant is nearly always the owner, so the table's choice waits for its no, or for a round.
 bool Lookups::may_ask_long_odds(const Pending& pending) {
@@ -351,12 +338,10 @@ void Lookups::send_questions(bool is_behind, Instant now) {
 }
 
 // Asks the candidates that are new, and again those whose answer is overdue.
-void Lookups::ask(Pending& pending, bool is_new_round) {
-  const Candidate* outlined = next_outlined(pending, is_new_round);
+void Lookups::ask(Pending& pending) {
   for (Candidate& candidate : pending.inquiry.candidates()) {
     if (candidate.answered || candidate.asks == Inquiry::max_asks) continue;
-    if (candidate.is_only_outlined() && !candidate.asked && &candidate != outlined) continue;
-    const bool is_guess = candidate.long_odds && !candidate.has_evidence() && !candidate.outlined;
+    const bool is_guess = candidate.long_odds && !candidate.has_evidence();
     if (is_guess && !candidate.asked && !may_ask_long_odds(pending)) continue;
     const bool is_repeat = candidate.asked;
     if (is_repeat) {
@@ -377,7 +362,7 @@ void Lookups::take(BackendId gate, const LookupAnswer& answer, Instant now) {
   // A SYN and its retransmission can reach two backends, so a half-open owner waits for the others' answers.
   Pending& pending = found->second;
   pending.inquiry.note(gate, answer);
-  if (pending.rounds == 0 || pending.inquiry.heaviest_unasked() != nullptr) ask(pending);
+  if (pending.rounds == 0) ask(pending);
   finish_if_settled(found, now);
 }
 
@@ -404,10 +389,9 @@ void Lookups::take(const Recalled& memory, bool is_heirs) {
 }
 
 void Lookups::answer_recall(const Received& message, const Lookup& question) {
-  const FlowHash hash = hash_flow(view_.tables().key, question.flow);
-  const Tracked entry = find_tracked(view_, hash, {Proof::seq_and_ack, question.seq, question.ack});
-  if (entry && entry.fits_ack(question.ack))
-    channel_.reply(message, Answers{.recalled = {{question.serial, entry.backend()}}});
+  const Numbers numbers{Proof::seq_and_ack, question.seq, question.ack};
+  const Tracked entry = find_tracked(view_, hash_flow(view_.tables().key, question.flow), numbers);
+  if (entry && entry.fits(numbers)) channel_.reply(message, Answers{.recalled = {{question.serial, entry.backend()}}});
 }
 
 void Lookups::tick(Duration elapsed, Instant now) {
@@ -456,7 +440,7 @@ bool Lookups::play_round(Pending& pending) {
   if (!pending.is_referred && inquiry.expects_reply() && inquiry.all_answered() && inquiry.is_denied(view_))
     pending.is_referred = refer_to_heirs(inquiry);
   if (pending.rounds > rounds_until_long_shot && !pending.has_asked_peers) seek_evidence(pending);
-  ask(pending, true);
+  ask(pending);
   return waits_on(pending);
 }
 
@@ -476,7 +460,7 @@ bool Lookups::waits_on(Pending& pending) {
     refer_to_heirs(inquiry, !inquiry.is_unsure());
     return false;
   }
-  // In a large fleet one fake in 20 matches a claim, and waiting for all their proofs would leave clients no room.
+  // A flood can match claims, and waiting for all its proofs would leave clients no room.
   const Room& room = room_of(pending);
   const bool is_crowded = room.lookups > room.most_lookups / 4 || room.bytes > room.most_bytes / 4;
   if (is_crowded && pending.rounds >= usual_rounds && inquiry.all_answered()) return false;
@@ -531,7 +515,7 @@ void Lookups::widen(Pending& pending) {
   Budget& budget = for_proof ? proofs_ : long_shots_;
   if (!budget.has(least_to_widen)) return;
   double questions = 0;
-  claims_.for_each_claimant(inquiry.hash().high(), [&](BackendId /*gate*/, bool exact) { questions += exact ? 0 : 1; });
+  claims_.for_each_claimant(inquiry.hash(), [&](BackendId /*gate*/, bool exact) { questions += exact ? 0 : 1; });
   if (budget.spend(questions)) inquiry.widen();
 }
 
@@ -567,8 +551,11 @@ void Lookups::finish(PendingMap::iterator found, std::optional<BackendId> owner,
   const Inquiry& inquiry = found->second.inquiry;
   rescues_ += owner ? 1 : 0;
   const Route route = owner ? view_.tables().route(*owner) : Route{};
-  if (const auto entry = owner ? inquiry.entry_for(*owner) : std::nullopt)
-    track(view_, claims_, inquiry.hash(), *entry);
+  if (const auto entry = owner ? inquiry.entry_for(*owner) : std::nullopt) {
+    const bool is_leap = track(view_, claims_, inquiry.hash(), *entry);
+    if (uint8_t& begun = lookups_begun(inquiry.hash(), false); is_leap && begun != 0 && !route.silent && leaps_.spend())
+      --begun;
+  }
   // A silent gate has not said that the packets are its own, so it must be free to bounce them.
   const Evidence evidence = owner == inquiry.silent_owner(view_) ? Evidence::tracked : Evidence::lookup;
   if (owner && evidence == Evidence::lookup && inquiry.question().proof == Proof::seq)

@@ -14,7 +14,7 @@
 namespace hover {
 
 // The second-chance lookup. It holds a packet that has no evidence, asks the gates that might own it, and tracks and
-// forwards to the one that does. This is the only thing that makes tracking entries. If it can prove that none does, it
+// forwards to the one that does. If it can prove that none does, it
 // tells the gates that may once have, so that one of them can reset the client. A packet that may be of a boot
 // that is over is also shown to that boot's heirs.
 //
@@ -81,7 +81,6 @@ class Lookups {
     bool reserved = false;
     bool is_orphan = false;    // Its likely owners are lost or have denied it, so it takes no live client's room.
     bool is_referred = false;  // To the heirs of a boot that is over.
-    bool likely_real = false;  // The packet path gave one of its packets a reserved lookup.
   };
   using PendingMap = absl::flat_hash_map<uint64_t, Pending>;
 
@@ -108,10 +107,10 @@ class Lookups {
   bool keep(Pending& pending, ByteView bytes, Instant came_at);
   [[nodiscard]] std::vector<Held> release(PendingMap::iterator found);
   [[nodiscard]] bool may_yet_own(const Inquiry::Candidate& one) const;
-  [[nodiscard]] const Inquiry::Candidate* next_outlined(const Pending& pending, bool is_new_round);
   [[nodiscard]] bool may_ask_long_odds(const Pending& pending);
   [[nodiscard]] bool put_question(BackendId gate, const Lookup& question, bool is_repeat);
-  void ask(Pending& pending, bool is_new_round = false);
+  void ask(Pending& pending);
+  [[nodiscard]] uint8_t& lookups_begun(FlowHash hash, bool is_reset);
   [[nodiscard]] Room& room_of(const Pending& pending) {
     return pending.is_orphan ? orphans_room_ : rooms_.at(pending.reserved);
   }

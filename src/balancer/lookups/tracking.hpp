@@ -3,15 +3,16 @@
 #include <deque>
 
 #include "balancer/claims/claim_index.hpp"
+#include "fleet/base/time.hpp"
 
 namespace hover {
 
 // Makes a tracking entry. Entries have no timer: in a full bucket, one that its gate no longer claims gives way, or
-// failing that one at random.
-void track(const TableView& view, const ClaimIndex& claims, FlowHash hash, Tracked fresh);
+// failing that one at random. Returns whether it only carries on the same connection's.
+bool track(const TableView& view, const ClaimIndex& claims, FlowHash hash, Tracked fresh);
 
-// Goes round the entries, and outdates those whose connections have ended. Otherwise one would stay for days, and the
-// numbers of its 5-tuple's next connection could fit it by chance (journal/loose-entries.md).
+// Goes round the entries, and outdates those whose gates do not claim them. ClaimIndex does that as a claim ends, but
+// an entry may never have had one, or a snapshot may have left it out (journal/loose-entries.md).
 class EntrySweep {
  public:
   EntrySweep(const TableView& view, const ClaimIndex& claims) : view_(view), claims_(claims) {}

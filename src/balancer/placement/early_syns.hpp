@@ -8,7 +8,7 @@
 namespace hover {
 
 // Holds the SYNs that a starting balancer gets before the claims of their buckets. Only those claims say which gates
-// may have answered a copy, since an outline leaves handshakes out (journal/syn-copies.md).
+// may have answered a copy (journal/syn-copies.md).
 class EarlySyns {
  public:
   EarlySyns(const Tables& tables, const ClaimIndex& claims, const Poller& poller, DropCounts& drops)

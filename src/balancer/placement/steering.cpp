@@ -128,15 +128,19 @@ void install_slots(Tables& tables, uint32_t pool, std::span<const BackendId> slo
 
 }  // namespace
 
-// Tracking is half full at the configured size, and the filter has at least 10 bits for each connection.
+// At the configured sizes tracking is a third full, up to the 384 MiB that XDP can spare for it. The claims fill 11 of
+// every 16 cells, which leaves room for a lost zone's beside those of the clients that have come back.
 TableLayout::TableLayout(const FleetConfig& config)
-    : tracking_buckets(std::max<uint64_t>(1, config.tracked_connections * 2 / TrackingBucket::ways)),
-      filter_bits(std::clamp<uint32_t>(std::bit_width(config.fleet_connections * 10 / 64), Claim::bucket_bits, 26)) {}
+    : tracking_buckets(std::clamp<uint64_t>(config.tracked_connections * 3 / TrackingBucket::ways, 1, 6 << 20)),
+      claim_blocks(std::max<uint64_t>(256, config.fleet_connections * 16 / 11 / ClaimRow::ways / ClaimBlock::size)) {}
 
-TableView TableLayout::view(std::span<uint8_t> memory) const {
-  assert(memory.size() >= size());
-  return {reinterpret_cast<Tables*>(memory.data()), reinterpret_cast<TrackingBucket*>(&memory[tracking_at()]),
-          reinterpret_cast<Shared<uint64_t>*>(&memory[filter_at()])};
+TableView TableLayout::view(std::span<uint8_t> memory) const { return view(memory, memory.subspan(claims_at())); }
+
+TableView TableLayout::view(std::span<uint8_t> before_claims, std::span<uint8_t> claims) const {
+  assert(before_claims.size() >= claims_at() && claims.size() >= claims_size());
+  return {reinterpret_cast<Tables*>(before_claims.data()),
+          reinterpret_cast<TrackingBucket*>(&before_claims[tracking_at()]),
+          reinterpret_cast<ClaimBlock*>(claims.data())};
 }
 
 BuiltTable build_table(const SignedSet& set, const BuiltTable& before) {
@@ -177,7 +181,7 @@ void configure_tables(Tables& tables, const FleetConfig& config, const FlowKey& 
   tables.key = key;
   tables.self = self;
   tables.tracking_buckets = layout.tracking_buckets;
-  tables.filter_bits = layout.filter_bits;
+  tables.claims.blocks = layout.claim_blocks;
   for (const Ipv4 router : config.routers) tables.trusted.add(router);
   for (const Ipv4 balancer : config.balancers) tables.trusted.add(balancer);
   install_settings(tables, in_force(nullptr, config));

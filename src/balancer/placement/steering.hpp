@@ -14,14 +14,17 @@ struct TableLayout {
   explicit TableLayout(const FleetConfig& config);
 
   [[nodiscard]] static size_t tracking_at() { return sizeof(Tables); }
-  [[nodiscard]] size_t filter_at() const { return tracking_at() + tracking_buckets * sizeof(TrackingBucket); }
-  [[nodiscard]] size_t size() const { return filter_at() + (sizeof(uint64_t) << filter_bits); }
+  [[nodiscard]] size_t claims_at() const { return tracking_at() + tracking_buckets * sizeof(TrackingBucket); }
+  [[nodiscard]] size_t claims_size() const { return claim_blocks * sizeof(ClaimBlock); }
+  [[nodiscard]] size_t size() const { return claims_at() + claims_size(); }
 
   // `memory` has size() bytes, is aligned to 64, and is zeroed or in use with this layout.
   [[nodiscard]] TableView view(std::span<uint8_t> memory) const;
+  // The same, in the two parts that XDP has.
+  [[nodiscard]] TableView view(std::span<uint8_t> before_claims, std::span<uint8_t> claims) const;
 
   uint32_t tracking_buckets;
-  uint32_t filter_bits;
+  uint32_t claim_blocks;
 };
 
 // The Maglev table of a pool other than the default one.

@@ -24,11 +24,11 @@ void Clearing::take(const Received& message, const AskResetCheck& ask, Instant n
       pending.awaited.emplace_back(gate, place);
       questions_.add(gate, {.serial = number * AskResetCheck::max_flows + place, .flow = ask.flows[place]});
     };
-    const uint32_t hash = hash_flow(tables_.key, ask.flows[place]).high();
+    const FlowHash hash = hash_flow(tables_.key, ask.flows[place]);
     claims_.for_each_claimant(hash, [&](BackendId gate, bool exact) {
       if (exact) consider(gate);
     });
-    claims_.for_each_outlined(hash, [&](BackendId gate, uint8_t /*weight*/) { consider(gate); });
+    if (tables_.is_unfiltered(hash)) pending.answer.in_doubt |= 1U << place;
   }
   if (pending.awaited.empty()) return reply(pending);
   pending_.emplace(number, std::move(pending));

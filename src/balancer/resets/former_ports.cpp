@@ -46,7 +46,7 @@ void FormerPorts::try_port(const Orphan& segment, uint16_t port) {
   const FlowHash hash = hash_flow(tables_.key, former);
   if (!Stamp::is_one(segment.timestamp_echo, hash) || former == segment.flow) return;
   const BackendId named = Stamp::read(segment.timestamp_echo, hash).backend;
-  claims_.for_each_claimant(hash.high(), [&](BackendId gate, bool exact) {
+  claims_.for_each_claimant(hash, [&](BackendId gate, bool exact) {
     if (!exact || gate != named) return;
     const Lookup question{name_of(hash, segment), former, Proof::seq_and_ack, segment.seq, segment.ack};
     if (asked_.size() == most_suspects) asked_.pop_front();

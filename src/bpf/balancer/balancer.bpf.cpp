@@ -1,5 +1,6 @@
 // The XDP engine: packet/balancer/decide.hpp between an Ethernet frame coming in and one going back out.
 // Whatever it does not finish itself it passes up, and the socket engine decides it again.
+#include "bpf/balancer/claims.hpp"
 #include "bpf/balancer/hello_frames.hpp"
 #include "bpf/balancer/layout.hpp"
 #include "bpf/balancer/observe.hpp"
@@ -41,6 +42,7 @@ struct Case {
 struct XdpView {
   Tables* fixed;
   Case* one = nullptr;  // The one that is being decided, in memory whose contents the verifier does not follow.
+  ClaimCell claim;      // Of its hash. A search from within the decision would need too much stack.
 
   // The verifier then checks what follows once, and not again for each way to this verdict.
   HOVER_INLINE friend const Verdict& afresh(const XdpView& view, const Verdict& verdict) {
@@ -69,10 +71,7 @@ struct XdpView {
   [[nodiscard]] HOVER_INLINE TrackingBucket& bucket(uint32_t index) const {
     return tracking()[bounded(index, constants.tracking_buckets)];
   }
-  [[nodiscard]] HOVER_INLINE Shared<uint64_t>& filter_word(uint32_t index) const {
-    return reinterpret_cast<Shared<uint64_t>*>(tracking() +
-                                               constants.tracking_buckets)[bounded(index, constants.filter_words)];
-  }
+  [[nodiscard]] HOVER_INLINE ClaimCell find_claim(FlowHash /*arrivals_hash*/) const { return claim; }
 
   [[nodiscard]] HOVER_INLINE TrackingBucket* tracking() const { return reinterpret_cast<TrackingBucket*>(fixed + 1); }
 };
@@ -252,13 +251,13 @@ struct CaseWords {
 namespace {
 
 template <bool opens>
-HOVER_INLINE int decide_words(CaseWords* words) {
+HOVER_INLINE int decide_words(CaseWords* words, uint64_t claim) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;
   Case& one = *reinterpret_cast<Case*>(words->words);
   if (one.arrival.packet.opens() != opens) return 0;
-  copy_verdict(decide_arrival(XdpView{tables, &one}, one.arrival, one.label), one.verdict);
+  copy_verdict(decide_arrival(XdpView{tables, &one, {claim}}, one.arrival, one.label), one.verdict);
   return 0;
 }
 
@@ -267,8 +266,12 @@ HOVER_INLINE int decide_words(CaseWords* words) {
 // The verifier checks a global function once. Inlined, it would be checked again for each way through the parser,
 // which is more than Linux 6.12 allows. SYNs have a function of their own, since one for both would need too much
 // stack.
-extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words) { return decide_words<false>(words); }
-extern "C" [[gnu::noinline]] int hover_decide_syn(CaseWords* words) { return decide_words<true>(words); }
+extern "C" [[gnu::noinline]] int hover_decide(CaseWords* words, uint64_t claim) {
+  return decide_words<false>(words, claim);
+}
+extern "C" [[gnu::noinline]] int hover_decide_syn(CaseWords* words, uint64_t claim) {
+  return decide_words<true>(words, claim);
+}
 
 // The parts of retrace() run before hover_decide_syn(). Inlined there, they would be checked again for each way to
 // them, and a call from there would need too much stack.
@@ -364,7 +367,7 @@ extern "C" [[gnu::noinline]] int hover_direct(CaseWords* words) {
 
 // For a SYN that balance_usual_frame() has checked. Returns the action, or `unusual` if it needs the whole decision.
 extern "C" [[gnu::noinline]] int hover_balance_new_syn(xdp_md* context, uint32_t packet_at, uint64_t hash,
-                                                       uint32_t called) {
+                                                       uint32_t called, uint64_t claim) {
   using namespace hover;
   auto* tables = only_value<Tables>(&tables_map);
   auto* pulse = only_value<Pulse>(&pulse_map);
@@ -377,7 +380,7 @@ extern "C" [[gnu::noinline]] int hover_balance_new_syn(xdp_md* context, uint32_t
   if (!parse_usual(ip, job.frame.end, arrival.packet) || !arrival.packet.opens()) return unusual;
   arrival.packet.called = called;
   arrival.direct(*tables);
-  const Verdict verdict = place_new_syn(XdpView{tables}, arrival);
+  const Verdict verdict = place_new_syn(XdpView{.fixed = tables, .claim = {claim}}, arrival);
   return verdict.next_hop ? shed_or_send(job, arrival, verdict) : unusual;
 }
 
@@ -390,9 +393,9 @@ HOVER_INLINE void decide(Case& one) {
   if (one.arrival.packet.opens()) {
     hover_begin_trail(words);
     hover_retrace_syn(words);
-    hover_decide_syn(words);
+    hover_decide_syn(words, hover_find_claim(one.arrival.hash.bits));
   } else {
-    hover_decide(words);
+    hover_decide(words, hover_find_claim(one.arrival.hash.bits));
   }
   if (one.verdict.slow_task != SlowTask::none) hover_hand_over(words);
 }
@@ -422,9 +425,8 @@ HOVER_INLINE int balance_usual_frame(Job job) {
     const Verdict verdict = follow_plain_evidence(view, hash, packet.timestamp_echo, packet.numbers());
     if (verdict.next_hop) [[likely]]
       return send_back(job, verdict, hash, packet.length, packet.flow.is_ipv4());
-    // A fake misses the cache at its tracking bucket, and will again at the filter. This makes the two waits one.
-    (void)filter_word_of(view, {hash.high()}).get();
-  } else if (const int action = hover_balance_new_syn(job.context, job.packet_at, hash.bits, packet.called);
+  } else if (const int action = hover_balance_new_syn(job.context, job.packet_at, hash.bits, packet.called,
+                                                      hover_find_claim(hash.bits));
              action != unusual) {
     return action;
   }

@@ -6,11 +6,10 @@
 
 namespace hover {
 
-// The program's read-only data. The verifier treats it as constants, and so can bound the two tables whose size is
-// configured. They follow Tables in one map value: tracking first, then the filter.
+// The program's read-only data. The verifier treats it as constants, and so can bound the tracking table, which
+// follows Tables in one map value.
 struct XdpConstants {
   uint32_t tracking_buckets;
-  uint32_t filter_words;
   uint32_t virtual_link;  // Whether packets may come with checksums that were left for a card to finish.
 };
 

@@ -8,7 +8,6 @@
 #include "daemon/balancer/latest_worker.hpp"
 #include "daemon/balancer/tick_clock.hpp"
 #include "daemon/balancer/traffic_metrics.hpp"
-#include "daemon/balancer/work_gang.hpp"
 #include "daemon/node_loop.hpp"
 #include "fleet/base/text.hpp"
 #include "os/files.hpp"
@@ -108,7 +107,6 @@ class BalancerDaemon {
         crew_(
             options.address, lanes_.front().fd(), options.threads, [this] { forwarding_.show_progress(); },
             [this] { mind_urgent_work(); }) {
-    balancer_.set_spread([this](size_t parts, WorkGang::Work work) { gang_.run(parts, work); });
     balancer_.taps().connect(forwarding_.view().tables().tap, [this] { return tagged::encode(meter_.summary()); });
     forwarding_.start();
   }
@@ -250,7 +248,6 @@ class BalancerDaemon {
   MetricsServer metrics_;
   SendCrew crew_;
   ReplySender prober_{options_.address, options_.fleet.routers};
-  WorkGang gang_{std::min(options_.threads, ClaimShard::count / 2) - 1};
   TableBuilder builder_;
   SavedStateFile set_file_;  // Only the keeper's thread uses it.
   LatestWorker<SavedState> keeper_{[this](const SavedState& held) { write_stored_set(set_path_, set_file_, held); }};

@@ -83,6 +83,7 @@ struct Poll {
   bool clears = false;             // The sender answers AskResetCheck, which a balancer of 0.6.0 does not.
   bool is_controllers = false;     // The gate's fleet.toml may be older than the sender.
   uint16_t sample_size = 0;        // A controller wants a ClientSample of so many.
+  bool reads_numbers = false;      // It reads ClaimPage::changes, which a balancer of 0.6.1 does not.
 
   static void fields(auto& self, auto& field) {
     field(1, self.serial);
@@ -102,6 +103,7 @@ struct Poll {
     field(23, self.is_controllers);
     field(110, self.sample_size);
     field(50, self.early_pages);
+    field(120, self.reads_numbers);
     field(60, self.readiness_probes, ReadinessProbe::max_asked);
   }
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "gate/upgrade/short_pages.hpp"
+
 namespace hover {
 namespace {
 
@@ -30,12 +32,7 @@ constexpr Duration longest_counted_move = 15s;
 constexpr size_t claims_per_step = 8192;
 
 // A hash with no bits but its bucket's stands for the whole bucket.
-uint64_t bucket_of(FlowHash hash) { return uint64_t{Claim{hash.high()}.whole_bucket().bits} << 32; }
-
-Claim claim_for(uint64_t bits) {
-  const FlowHash hash{bits};
-  return bits == bucket_of(hash) ? Claim{hash.high()} : Claim::exact(hash.high());
-}
+uint64_t bucket_of(FlowHash hash) { return ClaimKey::of(hash).whole_bucket().hash().bits; }
 
 uint16_t seconds_in(Duration left) { return std::chrono::ceil<std::chrono::seconds>(left).count(); }
 
@@ -70,7 +67,7 @@ Bytes join_stored_claims(ByteView earlier, ByteView later) {
 }
 
 Claims::Claims(GateTables& tables, uint64_t log_id, ByteView earlier, Instant now)
-    : tables_(tables), log_(log_id), most_gone_(most_gone_in_one_boot), stored_at_(now) {
+    : tables_(tables), table_(log_id), most_gone_(most_gone_in_one_boot), stored_at_(now) {
   bool is_same_boot = false;
   for_each_record(earlier, [&](uint64_t hash, uint16_t seconds) {
     if (seconds == names_boot) is_same_boot = hash == tables.life;
@@ -93,9 +90,10 @@ void Claims::load_some(size_t& budget, Instant now) {
   for (; budget > 0 && !unloaded_.empty(); --budget) {
     const auto longest = std::prev(unloaded_.end());
     auto& [seconds, hashes] = *longest;
-    if (entries_.try_emplace(hashes.back(), Entry{.state = State::gone}).second) {
-      log_.hold(claim_for(hashes.back()));
-      gone_.push_front({hashes.back(), now + seconds * 1s, 0});
+    if (const auto [line, is_new] = table_.find_or_add({hashes.back()}); is_new) {
+      entries_.resize(table_.lines());
+      entries_[line] = {.ending = ++endings_, .state = State::gone};
+      gone_.push_front({line, endings_, now + seconds * 1s});
       ++most_gone_;
     }
     hashes.pop_back();
@@ -103,11 +101,16 @@ void Claims::load_some(size_t& budget, Instant now) {
   }
 }
 
-Claims::Entry& Claims::find_or_claim(FlowHash hash) {
-  const auto [place, is_new] = entries_.try_emplace(hash.bits);
-  if (is_new) log_.hold(claim_for(hash.bits));
-  if (is_new || place->second.state == State::gone) note_unstored(hash.bits, seconds_in(time_to_tell_client));
-  return place->second;
+Claims::Line Claims::find_or_claim(FlowHash hash) {
+  const auto [line, is_new] = table_.find_or_add(hash);
+  entries_.resize(table_.lines());
+  if (is_new || entries_[line].state == State::gone) note_unstored(hash.bits, seconds_in(time_to_tell_client));
+  return line;
+}
+
+void Claims::remove(Line line) {
+  table_.remove(line);
+  entries_[line] = {};
 }
 
 void Claims::note_unstored(uint64_t hash, uint16_t seconds) {
@@ -121,9 +124,14 @@ void Claims::enter(Entry& entry, State state) {
   most_open_ = std::max(most_open_, open_);
 }
 
-void Claims::keep_for_client(uint64_t hash, Entry& entry, Instant until) {
+// For one whose socket has gone.
+void Claims::retire(Line line, Instant now) {
+  Entry& entry = entries_[line];
+  if (entry.state != State::unheard) return remove(line);
+  table_.take_reading(line, {});
   enter(entry, State::gone);
-  gone_.push_back({hash, until, entry.heard_in});
+  entry.ending = ++endings_;
+  gone_.push_back({line, endings_, now + time_to_tell_client});
 }
 
 Claims::State Claims::state_after(Notice::Kind kind, State before) {
@@ -148,7 +156,10 @@ Claims::State Claims::state_of(const SocketEntry& socket) {
 }
 
 bool Claims::take(const Notice& notice) {
-  Entry& entry = find_or_claim(hash_flow(tables_.key, notice.flow));
+  const Line line = find_or_claim(hash_flow(tables_.key, notice.flow));
+  table_.set_flow(line, notice.flow);
+  note_unread(line);
+  Entry& entry = entries_[line];
   const State before = entry.state;
   entry.heard_in = socket_dump_;
   entry.misses = 0;
@@ -158,9 +169,40 @@ bool Claims::take(const Notice& notice) {
 
 void Claims::note_answered(const Flow& flow) { note_unstored(bucket_of(hash_flow(tables_.key, flow)), after_reboot); }
 
+void Claims::note_unread(Line line) {
+  if (!std::exchange(entries_[line].is_unread, true)) unread_.push_back(line);
+}
+
+std::vector<Claims::Line> Claims::take_unread(size_t most) {
+  std::vector<Line> lines;
+  for (; lines.size() < most && !unread_.empty(); unread_.pop_front()) {
+    if (std::exchange(entries_[unread_.front()].is_unread, false)) lines.push_back(unread_.front());
+  }
+  return lines;
+}
+
+bool Claims::may_have_socket(Line line) const {
+  return table_[line].flow.service_port != 0 && entries_[line].state != State::gone;
+}
+
+// A dump that is under way may list a socket that has gone since. Only its entry can tell that this is old news.
+bool Claims::take_reading(Line line, const SocketView& socket, Instant now) {
+  if (socket.is_away || !may_have_socket(line)) return false;
+  const bool has_changed = table_.take_reading(line, socket);
+  const bool is_over = socket.state == SocketState::none && !counts(entries_[line].state);
+  entries_[line].is_unretired = is_over && is_in_dump_;
+  if (is_over && !is_in_dump_) retire(line, now);
+  return has_changed;
+}
+
 bool Claims::is_open(const Flow& flow) const {
-  const auto found = entries_.find(hash_flow(tables_.key, flow).bits);
-  return found != entries_.end() && counts(found->second.state);
+  const auto line = table_.find(hash_flow(tables_.key, flow));
+  return line && counts(entries_[*line].state);
+}
+
+void Claims::begin_socket_dump() {
+  ++socket_dump_;
+  is_in_dump_ = true;
 }
 
 void Claims::finish_socket_dump(const SocketDump& socket_dump, Instant now) {
@@ -175,60 +217,63 @@ void Claims::finish_socket_dump(const SocketDump& socket_dump, Instant now) {
 }
 
 // A notice that has come since the socket dump began is the later news.
-void Claims::count(FlowHash hash, State state) {
-  Entry& entry = find_or_claim(hash);
+Claims::Line Claims::count(FlowHash hash, State state) {
+  const Line line = find_or_claim(hash);
+  Entry& entry = entries_[line];
   if (entry.heard_in != socket_dump_) enter(entry, state);
   entry.heard_in = socket_dump_;
   entry.misses = 0;
+  return line;
 }
 
 void Claims::count_some(size_t& budget) {
   if (!listing_) return;
   for (; budget > 0 && counted_ < listing_->all().size(); --budget) {
     const SocketEntry& socket = listing_->all()[counted_++];
-    count(hash_flow(tables_.key, socket.flow), state_of(socket));
+    const Line line = count(hash_flow(tables_.key, socket.flow), state_of(socket));
+    table_.set_flow(line, socket.flow);
+    if (socket.live != table_[line].is_open) note_unread(line);
   }
   if (counted_ < listing_->all().size()) return;
   for (const uint64_t hash : listing_->moving) count({hash}, State::open);
   listing_.reset();
+  is_in_dump_ = false;
+  has_counted_a_dump_ = true;
   find_missing();
 }
 
+// Those that had their notices while it was under way are read again, since they could not be retired then.
 void Claims::find_missing() {
-  for (auto& [hash, entry] : entries_) {
-    if (entry.heard_in == socket_dump_ || entry.state == State::gone) continue;
+  for (Line line = 0; line < entries_.size(); ++line) {
+    Entry& entry = entries_[line];
+    const Connection& connection = table_[line];
+    if (!connection.is_used || entry.state == State::gone) continue;
+    if (entry.heard_in == socket_dump_) {
+      if (entry.is_unretired) note_unread(line);
+      continue;
+    }
     if (counts(entry.state)) enter(entry, State::unheard);
-    if (++entry.misses >= misses_until_gone) missing_.push_back(hash);
+    if (++entry.misses >= misses_until_gone) missing_.push_back(line);
+    note_unread(line);
   }
-  std::ranges::make_heap(missing_, std::greater());
 }
 
 void Claims::retire_some(size_t& budget, Instant now) {
   for (; budget > 0 && !missing_.empty(); --budget, missing_.pop_back()) {
-    std::ranges::pop_heap(missing_, std::greater());
-    const uint64_t hash = missing_.back();
-    Entry& entry = entries_.at(hash);
-    if (entry.heard_in == socket_dump_) continue;  // A notice has come since.
-    if (entry.state == State::unheard) {
-      keep_for_client(hash, entry, now + time_to_tell_client);
-    } else {
-      log_.release(claim_for(hash));
-      entries_.erase(hash);
-    }
+    const Entry& entry = entries_[missing_.back()];
+    // Otherwise a notice or a reading has come since.
+    if (entry.misses >= misses_until_gone && entry.state != State::gone) retire(missing_.back(), now);
   }
 }
 
-// Otherwise its 5-tuple has been used again.
 bool Claims::is_still_gone(const Gone& gone) const {
-  const auto found = entries_.find(gone.hash);
-  return found != entries_.end() && found->second.state == State::gone && found->second.heard_in == gone.heard_in;
+  return entries_[gone.line].state == State::gone && entries_[gone.line].ending == gone.ending;
 }
 
 void Claims::tick(uint64_t clock_ms, Instant now) {
   for (; !gone_.empty() && (gone_.front().until <= now || gone_.size() > most_gone_ + most_open_); gone_.pop_front()) {
     if (!is_still_gone(gone_.front())) continue;
-    log_.release(claim_for(gone_.front().hash));
-    entries_.erase(gone_.front().hash);
+    remove(gone_.front().line);
     stored_times_are_old_ = true;
   }
   stored_times_are_old_ = stored_times_are_old_ || !gone_.empty();
@@ -243,9 +288,9 @@ void Claims::tick(uint64_t clock_ms, Instant now) {
   }
 }
 
-ClaimPage Claims::page_after(const ClaimCursor& cursor, size_t room) {
+ClaimPage Claims::page_after(const ClaimCursor& cursor, size_t room, bool is_short) {
   if (tables_.answered.has_news.replace(1, 0)) follow_buckets();
-  return log_.page_after(cursor, room);
+  return is_short ? upgrade::short_page_after(table_, cursor, room) : table_.page_after(cursor, room);
 }
 
 void Claims::follow_buckets() {
@@ -254,8 +299,8 @@ void Claims::follow_buckets() {
     const uint64_t wanted = bits[0][index].get() | bits[1][index].get();
     for (uint64_t changed = std::exchange(buckets_[index], wanted) ^ wanted; changed != 0; changed &= changed - 1) {
       const uint32_t bit = std::countr_zero(changed);
-      const Claim bucket{(64 * index + bit) << Claim::rest_bits};
-      (wanted >> bit & 1) != 0 ? log_.hold(bucket) : log_.release(bucket);
+      const ClaimKey bucket = ClaimKey::of_bucket(64 * index + bit);
+      (wanted >> bit & 1) != 0 ? table_.hold(bucket) : table_.release(bucket);
     }
   }
 }
@@ -276,11 +321,13 @@ std::optional<Bytes> Claims::store(Instant now) {
       write_record(bytes, bucket_of(hash_flow(tables_.key, notice.flow)), after_reboot);
   }
   // Those that are closing too: a reboot can come before the client hears of it, or after its 5-tuple is used again.
-  for (const auto& [hash, entry] : entries_) {
-    if (entry.state != State::gone) write_record(bytes, hash, seconds_in(time_to_tell_client));
+  for (Line line = 0; line < entries_.size(); ++line) {
+    if (table_[line].is_used && entries_[line].state != State::gone)
+      write_record(bytes, table_[line].hash, seconds_in(time_to_tell_client));
   }
   for (const Gone& gone : gone_) {
-    if (gone.until > now && is_still_gone(gone)) write_record(bytes, gone.hash, seconds_in(gone.until - now));
+    if (gone.until > now && is_still_gone(gone))
+      write_record(bytes, table_[gone.line].hash, seconds_in(gone.until - now));
   }
   return bytes;
 }

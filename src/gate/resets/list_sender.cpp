@@ -67,11 +67,16 @@ void ListSender::Part::put(uint32_t place, uint32_t line) {
   for (Copy& copy : copies) copy.queue(place);
 }
 
-ListEntry ListSender::entry_at(uint32_t line) const { return line != Part::vacant ? connections_[line] : ListEntry{}; }
+ListEntry ListSender::entry_at(uint32_t line) const {
+  if (line == Part::vacant || !connections_[line].is_open) return {};
+  return {connections_[line].flow, connections_[line].send_next, connections_[line].receive_next};
+}
 
 void ListSender::follow_connections() {
   places_.resize(connections_.lines());
-  for (const uint32_t line : connections_.take_changed()) place(line);
+  if (!connections_.follow(followed_, [&](uint32_t line) { place(line); })) {
+    for (uint32_t line = 0; line < places_.size(); ++line) place(line);
+  }
   for (const size_t end = std::min(places_.size(), placed_ + placed_per_tick); placed_ < end; ++placed_) {
     if (!places_[placed_].is_set) place(placed_);
   }
@@ -229,9 +234,8 @@ void ListSender::send(uint8_t index, size_t rank, Instant now) {
 }
 
 void ListSender::tick(const SharedSet& set, Duration elapsed, Instant now) {
-  connections_.tick(elapsed, now);
   follow_connections();
-  is_busy_ = connections_.is_busy() || placed_ < places_.size();
+  is_busy_ = placed_ < places_.size();
   if (!set) return;
   // Balancers relay nothing for a backend that has left, not even its resets. So it falls silent, and its heirs act.
   const Backend* self = set->set.find(channel_.address());

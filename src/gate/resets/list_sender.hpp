@@ -3,7 +3,8 @@
 #include <absl/container/btree_map.h>
 
 #include "fleet/channel/channel.hpp"
-#include "gate/resets/listed_connections.hpp"
+#include "fleet/messages/list_messages.hpp"
+#include "gate/claims/socket_reader.hpp"
 
 namespace hover {
 
@@ -14,18 +15,16 @@ namespace hover {
 class ListSender {
  public:
   // `edition` differs between starts. `machine` is as in Successor.
-  ListSender(const GateView& gate, Host& host, Channel& channel, uint64_t edition, uint64_t machine)
+  ListSender(const GateView& gate, Host& host, const SocketReader& reader, Channel& channel, uint64_t edition,
+             uint64_t machine)
       : tables_(*gate.tables),
         host_(host),
         channel_(channel),
         edition_(edition),
         machine_(machine),
         started_ms_(host.clock_ms()),
-        connections_(gate, host) {}
-
-  // These two are as in ListedConnections.
-  void note(const Flow& flow, Instant now) { connections_.note(flow, now); }
-  void note_socket_dump(const SocketDump& socket_dump) { connections_.note_socket_dump(socket_dump); }
+        reader_(reader),
+        connections_(reader.table()) {}
 
   void take(Ipv4 from, const ListReceipt& receipt);
   // As in ConnectionList.
@@ -88,7 +87,7 @@ class ListSender {
   void choose_parts(const SignedSet& set);
   void choose_heirs(const SignedSet& set, Instant now);
   [[nodiscard]] bool is_heir(Ipv4 gate) const;
-  [[nodiscard]] bool lists_all() const { return connections_.lists_all() && placed_ == connections_.lines(); }
+  [[nodiscard]] bool lists_all() const { return reader_.lists_all() && placed_ == connections_.lines(); }
   void take(Part& part, Copy& copy, const ListReceipt& receipt);
   void send(uint8_t index, size_t rank, Instant now);
 
@@ -101,7 +100,9 @@ class ListSender {
   uint64_t serial_ = 0;
   BackendId id_ = {};
   Date drain_date_;
-  ListedConnections connections_;
+  const SocketReader& reader_;
+  const ConnectionTable& connections_;
+  uint64_t followed_ = 0;     // A position in its log.
   std::deque<Place> places_;  // By line.
   size_t placed_ = 0;         // The lines from here on have yet to be looked at.
   std::vector<Part> parts_{1};

@@ -35,7 +35,7 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
   }
   if (opens) return decide_syn(view, arrival, label);
   // An ICMP error quotes the server's sequence number, which only the gate can check.
-  if (packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival);
+  if (packet.kind == PacketKind::too_big) return ask_for_lookup(view, arrival, may_be_claimed(view, arrival.hash));
   if (RouterProbes::is_one(packet)) {
     view.tables().router_probes.note(packet);
     return Verdict::drop(Drop::probe);

@@ -3,6 +3,8 @@
 // connection.
 #pragma once
 
+#include "packet/balancer/claims/claim_cells.hpp"
+#include "packet/balancer/claims/tracked.hpp"
 #include "packet/balancer/deputies.hpp"
 #include "packet/balancer/floods/sampler.hpp"
 #include "packet/balancer/floods/syn_sieve.hpp"
@@ -97,8 +99,6 @@ struct alignas(64) Credits {
   Credit fragments;
   Credit calm;          // Packets that nothing speaks for. Once they have used it up, this is a flood.
   Credit second_tries;  // Lookups for the flows that come again in a flood.
-  Credit early;         // And for those that come again while the filter cannot judge them.
-  Credit passed_up;     // The same, once XDP has judged so. It has just marked them, so a thread cannot tell.
   Credit fragments_by_source[sources];     // Their own shares, which come before `fragments`.
   Credit fragments_by_address[addresses];  // These come after it, so a flood on one address leaves the others some.
 };
@@ -133,121 +133,6 @@ class TurnedAway {
 // A packet that XDP passes up is decided again by a socket thread, so each has allowances of its own.
 enum class Engine : uint8_t { sockets, xdp };
 
-// A tracking entry: a gate or its cookie said that the connection with this hash, near these numbers, is its own.
-struct Tracked {
-  static constexpr int max_steps = 4;
-  static constexpr int longest_leap = 256;  // Of an ACK: a window of 16 MiB.
-
-  // | high half of the hash: 32 | sequence number / 65,536: 16 | backend: 14 | foreign: 1 | current: 1 |
-  uint64_t word = 0;
-  uint16_t ack = 0;  // The acknowledgement number / 65,536.
-
-  // A connection is `foreign` if its timestamps are not its own gate's stamps.
-  //
-  // An entry fits both ways, but what lies behind the segment that it is made from may be the late packets of the
-  // 5-tuple's last connection. So it starts with all of its slack ahead, but for a keepalive's one number.
-  HOVER_INLINE static Tracked make(FlowHash hash, const Numbers& numbers, BackendId backend, bool foreign = false) {
-    const uint32_t middle = numbers.seq - 1 + (max_steps << 16);
-    return {uint64_t{hash.high()} << 32 | (middle & 0xffff0000) | index_of(backend) << 2 | (foreign ? 3 : 1),
-            static_cast<uint16_t>(numbers.ack >> 16)};
-  }
-
-  // It follows its connection, and never goes back.
-  [[nodiscard]] HOVER_INLINE Tracked moved_to(const Numbers& numbers) const {
-    const uint64_t change = seq_steps_to(numbers.seq) > 0 ? (word ^ numbers.seq) & 0xffff0000 : 0;
-    return {word ^ change, static_cast<uint16_t>(numbers.ack >> 16)};
-  }
-
-  HOVER_INLINE explicit operator bool() const { return word != 0; }
-  [[nodiscard]] HOVER_INLINE uint32_t hash_high() const { return word >> 32; }
-  [[nodiscard]] HOVER_INLINE BackendId backend() const { return backend_id(word >> 2); }
-  [[nodiscard]] HOVER_INLINE bool is_foreign() const { return (word & 2) != 0; }
-
-  // An entry stops being current at a sign that its connection has ended. A lookup can make it so again.
-  [[nodiscard]] HOVER_INLINE bool is_current() const { return (word & 1) != 0; }
-  [[nodiscard]] HOVER_INLINE Tracked outdated() const { return {word & ~uint64_t{1}, ack}; }
-
-  // How far a number is past the entry's, in steps of 64 KiB.
-  [[nodiscard]] HOVER_INLINE int seq_steps_to(uint32_t number) const {
-    return static_cast<int16_t>((number >> 16) - (word >> 16));
-  }
-  [[nodiscard]] HOVER_INLINE int ack_steps_to(uint32_t number) const {
-    return static_cast<int16_t>((number >> 16) - ack);
-  }
-
-  [[nodiscard]] HOVER_INLINE bool fits_seq(uint32_t number) const {
-    return seq_steps_to(number) >= -max_steps && seq_steps_to(number) <= max_steps;
-  }
-  [[nodiscard]] HOVER_INLINE bool fits_ack(uint32_t number) const {
-    return ack_steps_to(number) >= -1 && ack_steps_to(number) <= max_steps;
-  }
-  [[nodiscard]] HOVER_INLINE bool may_leap_to(uint32_t number) const {
-    return ack_steps_to(number) >= -longest_leap && ack_steps_to(number) <= longest_leap;
-  }
-
-  // Whether a segment that fits its sequence number may follow it with no lookup.
-  [[nodiscard]] HOVER_INLINE bool is_evidence_for(const Numbers& numbers) const {
-    return numbers.proof == Proof::seq_and_ack && fits_ack(numbers.ack) && is_current();
-  }
-};
-
-// An entry is written in two parts. One that is read in between matches as a stale one would, or not at all.
-struct alignas(64) TrackingBucket {
-  static constexpr uint32_t ways = 6;
-
-  Shared<uint64_t> words[ways];
-  Shared<uint16_t> acks[ways];
-
-  [[nodiscard]] HOVER_INLINE Tracked get(uint64_t way) const { return {words[way].get(), acks[way].get()}; }
-  HOVER_INLINE void set(uint64_t way, Tracked entry) {
-    words[way].set(entry.word);
-    acks[way].set(entry.ack);
-  }
-  // Returns false, and changes nothing, if another writer came first.
-  HOVER_INLINE bool replace(uint64_t way, Tracked old, Tracked entry) {
-    if (!words[way].replace(old.word, entry.word)) return false;
-    acks[way].set(entry.ack);
-    return true;
-  }
-};
-
-// The flows that may have a foreign entry. It is small enough to stay in the cache, so other stamped packets need not
-// wait for their bucket.
-class ForeignFlows {
- public:
-  [[nodiscard]] HOVER_INLINE bool may_hold(FlowHash hash) const {
-    return (words_[bounded(hash.high() % size, size)].get() >> (hash.high() >> 26) & 1) != 0;
-  }
-  void add(FlowHash hash) { words_[hash.high() % size].set_bits(uint64_t{1} << (hash.high() >> 26)); }
-
- private:
-  static constexpr uint32_t size = 4096;
-
-  Shared<uint64_t> words_[size];
-};
-
-// What the filter holds of a claim. The leading 18 bits of `place` are its bucket, so a word serves one bucket alone.
-struct FilterEntry {
-  uint32_t place = 0;
-  uint64_t mask = 0;  // Three bits of that word.
-
-  // Some gate holds a connection with this hash.
-  HOVER_INLINE static FilterEntry exact(Claim claim) { return of(claim.bits); }
-
-  // This gate claims the whole of the claim's bucket.
-  HOVER_INLINE static FilterEntry whole_bucket(Claim claim, BackendId gate) {
-    const uint32_t place = claim.whole_bucket().bits | (index_of(gate) * 0x2779 & Claim::rest_mask);
-    return of(uint64_t{1} << 32 | place);
-  }
-
- private:
-  HOVER_INLINE static FilterEntry of(uint64_t key) {
-    const uint64_t mixed = key * 0x9e3779b97f4a7c15;
-    const auto bit = [&](int shift) { return uint64_t{1} << (mixed >> shift & 63); };
-    return {static_cast<uint32_t>(key), bit(58) | bit(52) | bit(46)};
-  }
-};
-
 // The tables of fixed size. Zeroed memory is a valid, empty set of them.
 struct Tables {
   // The default pool's slots come first, and the other pools' follow.
@@ -261,7 +146,6 @@ struct Tables {
   FlowKey key;
   Ipv4 self;
   uint32_t tracking_buckets;
-  uint32_t filter_bits;  // The filter has 2^filter_bits words, and a claim's leading bits pick its word.
 
   // From the set. A packet that is decided just as they change may be dropped.
   Service service;  // The default one.
@@ -271,7 +155,7 @@ struct Tables {
   Shared<uint64_t> lease_ns;  // XDP stands aside after this time, by CLOCK_MONOTONIC.
   Shared<uint32_t> stamps;    // Whether gates are writing them.
   Shared<uint32_t> is_deaf;   // Nothing reaches the control port, so the data port takes messages from any node.
-  Shared<uint32_t> unfiltered_buckets;  // A starting balancer's filter lacks claims in this many, which are the last.
+  Shared<uint32_t> unfiltered_buckets;  // A starting balancer lacks claims in this many, which are the last.
   Shared<uint32_t> screens;             // Some source is blocked, or SYNs are limited. See Screen.
   Shared<uint32_t> syns_per_source;
   Shared<uint64_t> live_table;
@@ -306,6 +190,7 @@ struct Tables {
   TurnedAway turned_away;
   SynSieve syn_sieve;
   ForeignFlows foreign_flows;
+  ClaimTables claims;
   RecentSyns recent_syns;
   Moves moves;
   PathTable paths;
@@ -405,22 +290,13 @@ struct Tables {
 struct TableView {
   Tables* fixed = nullptr;
   TrackingBucket* tracking = nullptr;
-  Shared<uint64_t>* filter = nullptr;
+  ClaimBlock* claims = nullptr;
 
   [[nodiscard]] Tables& tables() const { return *fixed; }
   [[nodiscard]] Credits& credits(uint32_t service = 0) const { return fixed->credits_of(Engine::sockets, service); }
   [[nodiscard]] TrackingBucket& bucket(uint32_t index) const { return tracking[index]; }
-  [[nodiscard]] Shared<uint64_t>& filter_word(uint32_t index) const { return filter[index]; }
+  [[nodiscard]] const ClaimBlock* claim_block(uint32_t index) const { return &claims[index]; }
+  [[nodiscard]] ClaimCell find_claim(FlowHash hash) const { return search_claims(*this, hash); }
 };
-
-template <typename View>
-HOVER_INLINE TrackingBucket& bucket_of(const View& view, FlowHash hash) {
-  return view.bucket(scale(hash.low(), view.tables().tracking_buckets));
-}
-
-template <typename View>
-HOVER_INLINE Shared<uint64_t>& filter_word_of(const View& view, FilterEntry entry) {
-  return view.filter_word(entry.place >> (32 - view.tables().filter_bits));
-}
 
 }  // namespace hover

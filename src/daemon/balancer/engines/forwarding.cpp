@@ -45,7 +45,8 @@ Forwarding::Forwarding(const NodeOptions& options, ReferralQueue& referrals)
       host_claim_(claim_host(options)),
       layout_(options.fleet),
       xdp_(load_xdp(options, layout_)),
-      tables_(xdp_ ? xdp_->map_tables() : Mapping(layout_.size())),
+      tables_(xdp_ ? xdp_->map_tables() : Mapping(layout_.claims_at())),
+      claims_(xdp_ ? xdp_->map_claims() : Mapping(layout_.claims_size())),
       pulse_(xdp_ ? xdp_->map_pulse() : Mapping(sizeof(Pulse))),
       attachment_(options, xdp_ ? std::optional(xdp_->program_fd()) : std::nullopt),
       floating_(options.fleet.routers.empty() ? FloatingAddresses::load() : std::nullopt) {

@@ -15,7 +15,7 @@ class Forwarding {
   // Make it before any thread: it gives up CAP_SYS_ADMIN. Throws Error.
   Forwarding(const NodeOptions& options, ReferralQueue& referrals);
 
-  [[nodiscard]] TableView view() const { return layout_.view(tables_.bytes()); }
+  [[nodiscard]] TableView view() const { return layout_.view(tables_.bytes(), claims_.bytes()); }
   [[nodiscard]] Screening& screening() { return *screening_; }
 
   // Starts the threads, and attaches the XDP program unless an earlier process's is still at work.
@@ -65,6 +65,7 @@ class Forwarding {
   TableLayout layout_;
   std::optional<XdpEngine> xdp_;
   Mapping tables_;
+  Mapping claims_;
   Mapping pulse_;
   Attachment attachment_;
   std::optional<FloatingAddresses> floating_;

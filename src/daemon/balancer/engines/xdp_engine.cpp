@@ -11,18 +11,14 @@ namespace {
 
 constexpr Duration least_lease = 5s;  // Outlasts a restart.
 constexpr Duration time_to_reroute = 1s;
-constexpr size_t max_tables_size = 512 << 20;  // The verifier's limit on a variable offset.
 constexpr size_t ranges_size = SourceRanges::max_words * sizeof(uint64_t);
 
 BpfObject load_program(const TableLayout& layout, bool virtual_link) {
-  if (layout.size() >= max_tables_size) {
-    throw Error("sizes: XDP can address {} MiB of tables, not {}; lower tracked_connections or fleet_connections",
-                max_tables_size >> 20, layout.size() >> 20);
-  }
-  const XdpConstants constants{layout.tracking_buckets, 1U << layout.filter_bits, virtual_link ? 1U : 0U};
+  const XdpConstants constants{layout.tracking_buckets, virtual_link ? 1U : 0U};
   const Fd model = make_mapped_value(ranges_size);
   return load_object(embedded::balancer_bpf(), [&](BpfObject& object) {
-    object.set_value_size("tables_map", layout.size());
+    object.set_value_size("tables_map", layout.claims_at());
+    object.set_capacity("claims_map", layout.claim_blocks);
     object.set_value_size("pulse_map", sizeof(Pulse));
     object.set_value_size("counts_map", sizeof(XdpCounts));
     object.set_value_size("syn_counts_map", sizeof(SynCounts));
@@ -34,9 +30,11 @@ BpfObject load_program(const TableLayout& layout, bool virtual_link) {
 }  // namespace
 
 XdpEngine::XdpEngine(const TableLayout& layout, bool virtual_link)
-    : object_(load_program(layout, virtual_link)), tables_size_(layout.size()) {}
+    : object_(load_program(layout, virtual_link)), layout_(layout) {}
 
-Mapping XdpEngine::map_tables() const { return {object_.map_fd("tables_map"), tables_size_}; }
+Mapping XdpEngine::map_tables() const { return {object_.map_fd("tables_map"), layout_.claims_at()}; }
+
+Mapping XdpEngine::map_claims() const { return {object_.map_fd("claims_map"), layout_.claims_size()}; }
 
 Mapping XdpEngine::map_pulse() const { return {object_.map_fd("pulse_map"), sizeof(Pulse)}; }
 

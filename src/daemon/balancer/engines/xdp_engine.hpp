@@ -15,6 +15,7 @@ class XdpEngine {
   explicit XdpEngine(const TableLayout& layout, bool virtual_link = false);
 
   [[nodiscard]] Mapping map_tables() const;
+  [[nodiscard]] Mapping map_claims() const;
   [[nodiscard]] Mapping map_pulse() const;
   [[nodiscard]] int program_fd() const;
   [[nodiscard]] XdpCounts counts() const;
@@ -23,7 +24,7 @@ class XdpEngine {
 
  private:
   BpfObject object_;
-  size_t tables_size_;
+  TableLayout layout_;
 };
 
 // The program stands aside, and passes every frame up, until this is called and from 5 s after the last call.

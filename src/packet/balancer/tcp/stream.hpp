@@ -1,4 +1,5 @@
-// Where a TCP segment goes that is no SYN: by its stamp, a tracking entry, a cookie or a lookup, and never on a guess.
+// Where a TCP segment goes that is no SYN: by its stamp, a tracking entry, a cookie, a claim or a lookup, and never on
+// a guess.
 #pragma once
 
 #include "packet/balancer/placement/choice.hpp"
@@ -7,60 +8,6 @@
 #include "packet/tcp/stamp.hpp"
 
 namespace hover {
-
-// The way that holds this flow's entry, if any does.
-HOVER_INLINE uint64_t way_of(const TrackingBucket& bucket, FlowHash hash) {
-  uint64_t place = 0;
-  // No branch: a mispredicted one would wait for the cache miss before anything else could start.
-  // If racing writers have left two entries, the first is the one that a lookup corrects.
-  for (uint32_t way = TrackingBucket::ways; way-- > 0;) {
-    uint64_t matches = static_cast<int64_t>(((bucket.words[way].get() ^ hash.bits) >> 32) - 1) >> 63;
-    asm("" : "+r"(matches));  // Or the compiler sees a mask, and makes it a branch again.
-    place ^= (place ^ way) & matches;
-  }
-  return bounded(place, TrackingBucket::ways);
-}
-
-// The entry for a segment, which it moves along as the connection does. A 5-tuple's next connection often begins near
-// the last one's sequence number, so only the two numbers together tell them apart.
-//
-// An ACK can leap by a whole window, and a silent gate cannot confirm that in a lookup. So its entry is found with that
-// much slack. Check Tracked::is_evidence_for() before following what this returns.
-template <typename View>
-HOVER_INLINE Tracked find_tracked(const View& view, FlowHash hash, const Numbers& numbers) {
-  if (numbers.proof > Proof::seq) return {};
-  TrackingBucket& bucket = bucket_of(view, hash);
-  const uint64_t place = way_of(bucket, hash);
-  const Tracked found = bucket.get(place);
-  if (!found || found.hash_high() != hash.high() || !found.fits_seq(numbers.seq)) return {};
-  if (numbers.proof == Proof::seq || !found.fits_ack(numbers.ack)) [[unlikely]] {
-    if (!view.tables().route(found.backend()).silent) return {};
-    return (numbers.proof == Proof::seq ? found.is_current() : found.may_leap_to(numbers.ack)) ? found : Tracked{};
-  }
-  if ((found.seq_steps_to(numbers.seq) > 0 || found.ack_steps_to(numbers.ack) > 0) && found.is_current()) [[unlikely]]
-    bucket.replace(place, found, found.moved_to(numbers));
-  return found;
-}
-
-// For a sign that the flow's connection near `seq` has ended. The sign may be a fake or a late copy, so the entry
-// stays, and a live connection pays one lookup.
-template <typename View>
-HOVER_INLINE void outdate_tracked(const View& view, FlowHash hash, uint32_t seq) {
-  TrackingBucket& bucket = bucket_of(view, hash);
-  const uint64_t place = way_of(bucket, hash);
-  const Tracked found = bucket.get(place);
-  if (found.hash_high() == hash.high() && found.fits_seq(seq)) bucket.replace(place, found, found.outdated());
-}
-
-template <typename View>
-HOVER_INLINE bool filter_holds(const View& view, FilterEntry entry) {
-  return (filter_word_of(view, entry).get() & entry.mask) == entry.mask;
-}
-
-template <typename View>
-HOVER_INLINE bool may_be_claimed(const View& view, Claim claim) {
-  return filter_holds(view, FilterEntry::exact(claim));
-}
 
 // Whether the gate has this hash's slot in the table or in the one before, though it may have fallen ill or begun to
 // drain since it was sent a SYN.
@@ -84,8 +31,7 @@ HOVER_INLINE bool may_end_handshake(const View& view, const Arrival& arrival) {
     is_likely |= route.contested;  // Only the control thread knows which gates bear that id.
     if (!route.next_hop) return;
     member = true;
-    is_likely |= filter_holds(view, FilterEntry::whole_bucket({arrival.hash.high()}, gate)) ||
-                 has_or_had_slot(view.tables(), arrival, gate);
+    is_likely |= claims_bucket(view, arrival.hash, gate) || has_or_had_slot(view.tables(), arrival, gate);
   });
   if (!member || is_likely) return is_likely;
   const BackendId placed = place_syn(view.tables(), arrival).label.backend;
@@ -106,39 +52,19 @@ HOVER_INLINE bool outlasts_flood(const View& view, Credits& credits, FlowHash ha
 
 // A mid-stream packet with no evidence is never sent on a guess. This is also where a flood of them dies.
 template <typename View>
-HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival) {
+HOVER_INLINE Verdict ask_for_lookup(const View& view, const Arrival& arrival, bool is_claimed) {
   Credits& credits = view.credits(arrival.to.service);
   view.tables().loads.strays.count(arrival.to.service, arrival.hash.low() + arrival.packet.seq);
-  if (may_be_claimed(view, Claim::exact(arrival.hash.high()))) {
+  if (is_claimed) {
     if (outlasts_flood(view, credits, arrival.hash)) return {.slow_task = SlowTask::reserved_lookup};
   } else if (may_end_handshake(view, arrival)) {
     if (outlasts_flood(view, credits, arrival.hash) && credits.handshakes.spend())
       return {.slow_task = SlowTask::handshake_lookup};
   } else {
     (void)credits.calm.spend();
-    // For its first moments a balancer has only outlines, which every packet fits.
-    if (view.tables().is_unfiltered(arrival.hash)) [[unlikely]] {
-      const bool again = view.tables().turned_away.comes_again(arrival.hash) && credits.early.spend();
-      if (again || credits.passed_up.spend()) return {.slow_task = SlowTask::reserved_lookup};
-    }
   }
   if (credits.best_effort.spend()) return {.slow_task = SlowTask::best_effort_lookup};
   return Verdict::drop(Drop::over_budget);
-}
-
-// Makes a tracking entry, unless that would push out one that a gate may claim.
-template <typename View>
-HOVER_INLINE bool track_if_room(const View& view, FlowHash hash, Tracked fresh) {
-  TrackingBucket& bucket = bucket_of(view, hash);
-  for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {
-    if (const Tracked old = bucket.get(way); !old || old.hash_high() == hash.high())
-      return bucket.replace(way, old, fresh);
-  }
-  for (uint32_t way = 0; way < TrackingBucket::ways; ++way) {
-    const Tracked old = bucket.get(way);
-    if (!may_be_claimed(view, Claim::exact(old.hash_high()))) return bucket.replace(way, old, fresh);
-  }
-  return false;
 }
 
 // The table's choice, if this is a first segment without timestamps that answers its cookie. Any other segment does so
@@ -155,11 +81,10 @@ HOVER_INLINE Verdict answered_choice(const Tables& tables, const Arrival& arriva
   return placed.label.backend == cookie.backend ? placed : Verdict{};
 }
 
-// So a new client needs no lookup. But a fleet sees 2^26 segments, so a connection that some gate may claim is never
-// taken for new.
+// So a new client needs no lookup. But a fleet sees 2^26 segments, so this is only for a flow that no gate claims.
 template <typename View>
 HOVER_INLINE Verdict follow_cookie(const View& view, const Arrival& arrival, Verdict choice) {
-  if (may_be_claimed(view, Claim::exact(arrival.hash.high())) || view.tables().is_unfiltered(arrival.hash)) return {};
+  if (view.tables().is_unfiltered(arrival.hash)) return {};
   const Tracked entry = Tracked::make(arrival.hash, Numbers::of(arrival.packet), choice.label.backend);
   if (!track_if_room(view, arrival.hash, entry)) return {};
   choice.label.evidence = Evidence::tracked;
@@ -182,6 +107,27 @@ HOVER_INLINE bool is_stamp(const Tables& tables, uint32_t echo, FlowHash hash) {
 
 HOVER_INLINE bool carries_stamp(const Tables& tables, const Arrival& arrival) {
   return is_stamp(tables, arrival.packet.timestamp_echo, arrival.hash);
+}
+
+// So a client that has moved here needs no lookup. Another connection on its 5-tuple may have no claim yet, so a gate
+// must be there to bounce the packet. A RST, and a stamp that has led nowhere, are rare enough to be looked up.
+template <typename View>
+HOVER_INLINE Verdict follow_claim(const View& view, const Arrival& arrival, ClaimCell claim) {
+  Tables& tables = view.tables();
+  const Packet& packet = arrival.packet;
+  if (!claim.numbers().fit(packet.seq, packet.ack) || !tables.claims.is_current(claim.holder())) return {};
+  const Route route = tables.route(claim.gate());
+  if (!route.next_hop || route.silent || !may_answer_cookie(packet) || carries_stamp(tables, arrival) ||
+      tables.is_unfiltered(arrival.hash)) {
+    return {};
+  }
+  const bool is_foreign = packet.timestamp_at != 0;
+  const Numbers numbers{Proof::seq_and_ack, packet.seq, packet.ack};
+  // Without an entry, the next foreign timestamp might pass for a stamp.
+  if (is_foreign) tables.foreign_flows.add(arrival.hash);
+  if (!track_if_room(view, arrival.hash, Tracked::make(arrival.hash, numbers, claim.gate(), is_foreign)) && is_foreign)
+    return {};
+  return forward(tables, claim.gate(), route, Evidence::tracked);
 }
 
 // A backend that a packet points to.
@@ -252,10 +198,13 @@ HOVER_INLINE Verdict decide_mid_stream(const View& view, const Arrival& arrival,
     return follow(view, lead.backend, route, lead.evidence);
   // A rebooted gate may claim nothing. Only evidence gets a packet as far as a bounce, so a flood cannot come this way.
   if (arrival.bounced) return {.slow_task = SlowTask::reserved_lookup};
-  if (choice.next_hop && !lead) {
-    if (const Verdict verdict = follow_cookie(view, arrival, choice); verdict.next_hop) return verdict;
+  const ClaimCell claim = view.find_claim(arrival.hash);
+  // A segment that answers a cookie may be of a new connection, whatever else it fits.
+  if (!lead && bool{claim} != bool{choice.next_hop}) {
+    const Verdict verdict = claim ? follow_claim(view, arrival, claim) : follow_cookie(view, arrival, choice);
+    if (verdict.next_hop) return verdict;
   }
-  return ask_for_lookup(view, arrival);
+  return ask_for_lookup(view, arrival, bool{claim});
 }
 
 // A gate's probe goes back to the gate whose stamp it echoes, even while stamps are off. It never draws a lookup.

@@ -33,7 +33,7 @@ HOVER_INLINE Verdict note_placed(const View& view, const Arrival& arrival, const
 // bucket can have answered it or passed it on.
 template <typename View>
 HOVER_INLINE bool may_have_answered(const View& view, const FlowHash& hash, BackendId gate) {
-  return view.tables().moves.is_spreading() || filter_holds(view, FilterEntry::whole_bucket({hash.high()}, gate));
+  return view.tables().moves.is_spreading() || claims_bucket(view, hash, gate);
 }
 
 // Whether a gate that may have answered a SYN can no longer be left to deal with its copy: it is silent, has left the
@@ -184,8 +184,7 @@ HOVER_INLINE Verdict place_warily(const View& view, const Arrival& arrival, cons
 // challenge.
 template <typename View>
 HOVER_INLINE bool is_past_offers(const View& view, const Arrival& arrival, const RecentSyns::Memory& last) {
-  return last.is_known && !last.is_recent &&
-         (last.was_offered || !may_be_claimed(view, Claim::exact(arrival.hash.high())));
+  return last.is_known && !last.is_recent && (last.was_offered || !may_be_claimed(view, arrival.hash));
 }
 
 // XDP's view has its own version, which spares the verifier.
@@ -214,7 +213,7 @@ HOVER_INLINE Verdict decide_syn(const View& view, const Arrival& arrival, Label 
     if (const Verdict verdict = follow_last_copy(view, arrival, last, placed); verdict.fate() != Fate::held)
       return verdict;
   }
-  const bool is_claimed = may_be_claimed(view, Claim::exact(arrival.hash.high()));
+  const bool is_claimed = may_be_claimed(view, arrival.hash);
   if (is_claimed) outdate_tracked(view, arrival.hash, arrival.packet.seq);
   if (label.leg == Leg::bounce) return note_placed(view, arrival, placed);
   const bool insists = is_past_offers(view, arrival, last);
@@ -243,8 +242,7 @@ HOVER_INLINE Verdict place_new_syn(const View& view, const Arrival& arrival) {
   // These reads all miss the cache. Side by side, they wait together.
   const uint32_t slot = scale(arrival.hash.high(), slots.size);
   const BackendId gate = tables.in_slot(live.buffer, slots.first + slot);
-  if (may_be_claimed(view, Claim::exact(arrival.hash.high())) ||
-      tables.recent_syns.find(arrival.hash, arrival.packet.seq).is_known ||
+  if (may_be_claimed(view, arrival.hash) || tables.recent_syns.find(arrival.hash, arrival.packet.seq).is_known ||
       tables.moves.touches(Moves::slot_for(door.pool, slot), gate) || tables.moves.is_new() ||
       tables.moves.has_shifted(arrival.to)) {
     return {};
