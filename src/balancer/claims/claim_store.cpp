@@ -80,8 +80,7 @@ Shared<uint64_t>* ClaimStore::find_cell(ClaimKey key, Holder holder) const {
 }
 
 bool ClaimStore::is_listed(ClaimKey key, Holder holder) const {
-  const auto list = may_be_listed(key) ? lists_.find(key.bucket()) : lists_.end();
-  return list != lists_.end() && std::ranges::find(list->second, Listed(key, holder)) != list->second.end();
+  return may_be_listed(key) && std::ranges::count(lists_[key.bucket()], Listed(key, holder)) != 0;
 }
 
 void ClaimStore::renew(ClaimKey key, Holder holder, RoughNumbers numbers) {
@@ -102,9 +101,7 @@ bool ClaimStore::remove(ClaimKey key, Holder holder) {
 
 // A note's bit may be another's too, so the bucket's words are made anew from what is left.
 void ClaimStore::unlist(uint32_t bucket, absl::FunctionRef<bool(Listed)> removes) {
-  const auto list = lists_.find(bucket);
-  if (list == lists_.end()) return;
-  auto& all = list->second;
+  auto& all = lists_[bucket];
   std::array<uint64_t, BucketNotes::words_per_bucket> words{};
   auto* kept = all.begin();
   for (const Listed one : all) {
@@ -118,14 +115,14 @@ void ClaimStore::unlist(uint32_t bucket, absl::FunctionRef<bool(Listed)> removes
   }
   if (kept == all.end()) return;
   all.erase(kept, all.end());
-  if (all.empty()) lists_.erase(list);
+  if (all.size() <= 1) all.shrink_to_fit();
   for (uint32_t index = 0; index < words.size(); ++index)
     tables_.notes.word(bucket * words.size() + index).set(words.at(index));
 }
 
 void ClaimStore::for_each_holder(ClaimKey key, absl::FunctionRef<void(Holder)> visit) const {
-  if (const auto list = may_be_listed(key) ? lists_.find(key.bucket()) : lists_.end(); list != lists_.end()) {
-    for (const Listed one : list->second) {
+  if (may_be_listed(key)) {
+    for (const Listed one : lists_[key.bucket()]) {
       if (one.key() == key) visit(one.holder());
     }
   }

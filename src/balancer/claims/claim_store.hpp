@@ -1,8 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
+
+#include <vector>
 
 #include "packet/balancer/tables.hpp"
 
@@ -29,7 +30,7 @@ class ClaimStore {
 
   // It must be inlined, or g++ sees a function with no effect and drops the call.
   HOVER_INLINE void prefetch(ClaimKey key) const {
-    if (key.is_whole_bucket()) return lists_.prefetch(key.bucket());
+    if (key.is_whole_bucket()) return __builtin_prefetch(&lists_[key.bucket()]);
     const ClaimPlace place = ClaimPlace::of(key, tables_.blocks);
     for (const uint32_t row : place.rows) __builtin_prefetch(&view_.claims[place.block].rows[row]);
   }
@@ -47,7 +48,6 @@ class ClaimStore {
     [[nodiscard]] BucketNotes::Mark mark() const;
     friend bool operator==(Listed, Listed) = default;
   };
-  using Lists = absl::flat_hash_map<uint32_t, absl::InlinedVector<Listed, 2>>;
 
   [[nodiscard]] Shared<uint64_t>* make_room(const ClaimPlace& place) const;
   [[nodiscard]] Shared<uint64_t>* find_cell(ClaimKey key, Holder holder) const;
@@ -57,7 +57,8 @@ class ClaimStore {
 
   TableView view_;
   ClaimTables& tables_;
-  Lists lists_;  // By bucket.
+  // By bucket. A SYN flood has gates claim every one, and that should allocate nothing.
+  std::vector<absl::InlinedVector<Listed, 2>> lists_{Claim::buckets};
   size_t spills_ = 0;
 };
 
