@@ -28,13 +28,10 @@ constexpr uint32_t fragments_per_address_per_second = 200;
 // A thread that is late for its ticks has no time for a flood's lookups, which would stand in front of real clients'.
 constexpr Duration longest_paid_tick = 20ms;
 
-// The filter passes one fake in 60, so a flood that is just short of being taken for one draws 4,000 lookups a second.
+// If the claims have overflowed their table, many fakes match one. Below this rate their lookups are bearable.
 constexpr uint32_t calm_per_second = 250'000;
 constexpr uint32_t second_tries_per_second = 50'000;
 constexpr Duration turn_time = 100ms;  // Under any client's timeout.
-
-// About what the thread can do.
-constexpr uint32_t passed_up_per_second = 30'000;
 
 // At most a fifth of a second's worth is saved up.
 void top_up(Credit& credit, uint32_t per_second, Duration elapsed) {
@@ -80,12 +77,11 @@ void Allowances::invite_no_bounces() {
   }
 }
 
-void Allowances::tick(Duration elapsed, Engine first) {
+void Allowances::tick(Duration elapsed, Engine /*first*/) {
   for (const bool of_spared : {false, true}) {
     const std::span<Credits> set = set_of(tables_, of_spared);
     const uint32_t best_effort = best_effort_rate(of_spared, elapsed);
     for (Credits& credits : set) top_up(credits.best_effort, best_effort, std::min(elapsed, longest_paid_tick));
-    top_up(set[static_cast<int>(Engine::sockets)].passed_up, first == Engine::xdp ? passed_up_per_second : 0, elapsed);
   }
   for (Credits& credits : tables_.credits) {
     top_up(credits.handshakes, handshakes_per_second, elapsed);

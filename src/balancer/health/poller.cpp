@@ -553,7 +553,8 @@ std::vector<BackendId> Poller::unproven(Instant now) const {
 
 void Poller::describe(BalancerLoad& load) const {
   load.silent_backends = std::ranges::count_if(gates_, &Watched::silent);
-  load.detoured_backends = std::ranges::count_if(gates_, [](const Watched& gate) { return bool{gate.detour()}; });
+  load.detoured_backends =
+      std::ranges::count_if(gates_, [](const Watched& gate) { return gate.detour() && !gate.silent(); });
 }
 
 void Poller::note_kept_id(BackendId member, std::optional<BackendId> kept) {

@@ -97,9 +97,9 @@ struct alignas(64) Credits {
   Credit surplus_syns;  // SYNs that a gate is asked to pass on, since it is over its share.
   Credit roaming_syns;  // Rounds in which a gate may pass a SYN on, since it is crowded.
   Credit fragments;
-  Credit calm;          // Packets that nothing speaks for. Once they have used it up, this is a flood.
-  Credit second_tries;  // Lookups for the flows that come again in a flood.
-  Credit fragments_by_source[sources];     // Their own shares, which come before `fragments`.
+  Credit calm;                          // Packets that nothing speaks for. Once they have used it up, this is a flood.
+  Credit second_tries;                  // Lookups for the flows that come again in a flood.
+  Credit fragments_by_source[sources];  // Their own shares, which come before `fragments`.
   Credit fragments_by_address[addresses];  // These come after it, so a flood on one address leaves the others some.
 };
 

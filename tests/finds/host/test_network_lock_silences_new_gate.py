@@ -37,6 +37,8 @@ def test_a_restarted_gate_answers_lookups_while_it_waits_for_the_network_lock(fl
     site.lab.popen("backend:0", "sh", "-c", f"cd {tmp_path}; LD_PRELOAD=./lock.so exec {site.gate_command()} 2>&1")
     eventually((tmp_path / "reached").exists, 60)
 
+    # They outrun their claims, so each needs a lookup.
+    assert all(call.ask("x" * 40_000)[0] == call.backend for call in calls for _ in range(2))
     site.lose_balancer()
     found = fates(calls, patience_s=20)
     (tmp_path / "held").unlink(missing_ok=True)
