@@ -287,7 +287,7 @@ void Gate::take_notices(Instant now) {
 void Gate::keep_room(Instant now) {
   if (!socket_dump_ended_ || !is_abreast()) return;
   take_notices(now);
-  limit_setter_.keep_cap(member_.max_connections(), claims_.connections(),
+  limit_setter_.keep_cap(member_.max_connections(), claims_.connections() + uncounted_away_,
                          in_socket_dump_ || tables_.lost_notice.get() != 0, now);
   limit_setter_.keep_bound(claims_.connections(), now);
 }
@@ -366,7 +366,8 @@ bool Gate::begin_socket_dump(Instant now) {
 void Gate::finish_socket_dump(SocketDump socket_dump, Instant now) {
   // A socket that is being moved cannot be closed, so it is waited for only until the deadline. It still takes a word.
   const bool has_any = !socket_dump.is_empty();
-  if (drain_.must_close()) drain_.watch_for(std::exchange(socket_dump.moving, {}).size());
+  uncounted_away_ = drain_.must_close() ? std::exchange(socket_dump.moving, {}).size() : 0;
+  if (drain_.must_close()) drain_.watch_for(uncounted_away_);
   take_notices(now);
   claims_.finish_socket_dump(socket_dump, now);
   drain_.finish_socket_dump(socket_dump);

@@ -208,6 +208,8 @@ class Gate {
   bool in_socket_dump_ = false;
   bool is_listed_ = false;  // The socket dump is with the claims, which have yet to take it all in.
   bool socket_dump_failed_ = false;
+  // Moved sockets that a drain has stopped waiting for. They keep their places under a cap.
+  uint32_t uncounted_away_ = 0;
   bool has_sockets_ =
       false;  // At the last socket dump, or since. Unlike the count of connections, half-closed ones too.
   Families wired_{true, true};
