@@ -6,3 +6,4 @@
 - **Cause:** The replies' source is one of the host's addresses, and in IPv6 their mark did not pass the local table.
 - **Fix:** It does. A check that leaves out the mark still drops them, and has a marked test.
 - **Test:** `tests/finds/own_calls/test_reverse_path_check_hangs_containers_ipv6_calls.py`.
+- **Status:** Fixed, since [the address is no longer local](../own_calls/foreign-address.md).

@@ -5,6 +5,7 @@
 #include "daemon/config.hpp"
 #include "fleet/base/ports.hpp"
 #include "fleet/base/text.hpp"
+#include "os/wait.hpp"
 
 namespace hover {
 namespace {
@@ -60,11 +61,18 @@ void Metrics::keys(const NodeKeys& keys) {
 std::string Metrics::text() const { return prometheus::TextSerializer().Serialize(families_); }
 
 MetricsServer::MetricsServer(std::string role, Ipv4 address, NodeKeys keys, ReadyCheck is_ready)
-    : role_(std::move(role)),
-      keys_(std::move(keys)),
-      is_ready_(std::move(is_ready)),
-      server_({.address = to_string(address), .port = metrics_port, .max_connections = max_connections},
-              [this](const HttpRequest& request, HttpServer::Respond respond) { take(request, std::move(respond)); }) {}
+    : role_(std::move(role)), keys_(std::move(keys)), is_ready_(std::move(is_ready)), address_(address) {
+  listen();
+}
+
+void MetricsServer::listen() {
+  listen_at_ = now() + 1s;
+  alarm_.attempt([&] {
+    server_.emplace(
+        HttpServer::Options{.address = to_string(address_), .port = metrics_port, .max_connections = max_connections},
+        [this](const HttpRequest& request, HttpServer::Respond respond) { take(request, std::move(respond)); });
+  });
+}
 
 void MetricsServer::take(const HttpRequest& request, HttpServer::Respond respond) {
   if (is_ready_ && request.method == "GET" && request.path == "/ready")
@@ -81,6 +89,7 @@ void MetricsServer::take(const HttpRequest& request, HttpServer::Respond respond
 }
 
 void MetricsServer::answer(const std::function<void(Metrics&)>& gather) {
+  if (!server_ && now() >= listen_at_) listen();
   std::vector<HttpServer::Respond> waiting;
   {
     const std::scoped_lock lock(mutex_);

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <vector>
 
+#include "daemon/alarm.hpp"
 #include "fleet/fleet_config.hpp"
 #include "fleet/set/backend_set.hpp"
 #include "os/http/http.hpp"
@@ -55,6 +56,7 @@ class MetricsServer {
   void answer(const std::function<void(Metrics&)>& gather);
 
  private:
+  void listen();
   void take(const HttpRequest& request, HttpServer::Respond respond);
 
   std::string role_;
@@ -62,7 +64,10 @@ class MetricsServer {
   ReadyCheck is_ready_;
   std::mutex mutex_;
   std::vector<HttpServer::Respond> waiting_;
-  HttpServer server_;
+  Ipv4 address_;
+  Alarm alarm_{"metrics are served again"};
+  Instant listen_at_;
+  std::optional<HttpServer> server_;  // A node does its work without one.
 };
 
 }  // namespace hover

@@ -6,6 +6,7 @@
 #include "daemon/node.hpp"
 #include "daemon/role_metrics.hpp"
 #include "fleet/base/ports.hpp"
+#include "os/kernel_clock.hpp"
 #include "os/sockets/udp.hpp"
 #include "os/wait.hpp"
 
@@ -13,7 +14,7 @@ namespace hover {
 
 // The wall clock's time since 1970, less now().
 inline Duration wall_clock_offset() {
-  return std::chrono::system_clock::now().time_since_epoch() - now().time_since_epoch();
+  return std::chrono::system_clock::now().time_since_epoch() - (now().time_since_epoch() - boot_time_lead());
 }
 
 // Gives `machine` one batch of messages. Returns whether more may be waiting.

@@ -1,9 +1,12 @@
 #include "os/bpf.hpp"
 
 #include <bpf/bpf.h>
+#include <bpf/btf.h>
 #include <bpf/libbpf.h>
 #include <linux/magic.h>
+#include <linux/netfilter.h>
 #include <sys/mount.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -16,6 +19,10 @@
 namespace hover {
 
 namespace {
+
+// Of Linux 6.4, and so not in Debian 12's headers.
+constexpr uint32_t netfilter_program = 32;
+constexpr uint32_t netfilter_attachment = 45;
 
 thread_local std::string kernels_reason;
 
@@ -62,6 +69,23 @@ void quieten_libbpf() {
 }
 
 std::string take_kernels_reason() { return std::exchange(kernels_reason, {}); }
+
+KernelTypes::KernelTypes() : types_(btf__parse_raw("/sys/kernel/btf/vmlinux"), btf__free) {
+  if (!types_) fail("read /sys/kernel/btf/vmlinux");
+}
+
+bool KernelTypes::has_function(const char* name) const {
+  return btf__find_by_name_kind(types_.get(), name, BTF_KIND_FUNC) > 0;
+}
+
+bool KernelTypes::has_field(const char* structure, std::string_view field) const {
+  const int id = btf__find_by_name_kind(types_.get(), structure, BTF_KIND_STRUCT);
+  if (id <= 0) return false;
+  const btf_type* type = btf__type_by_id(types_.get(), id);
+  return std::ranges::any_of(std::span(btf_members(type), btf_vlen(type)), [&](const btf_member& member) {
+    return btf__name_by_offset(types_.get(), member.name_off) == field;
+  });
+}
 
 std::string program_name(uint32_t id) {
   const Fd program(bpf_prog_get_fd_by_id(id));
@@ -153,6 +177,31 @@ void BpfObject::keep_only(std::string_view program) {
 void BpfObject::leave_out(const char* program) {
   checked(bpf_program__set_autoload(bpf_object__find_program_by_name(object_.get(), program), false),
           "choose a BPF program");
+}
+
+void BpfObject::make_netfilter_hook(const char* program) {
+  bpf_program* hook = bpf_object__find_program_by_name(object_.get(), program);
+  checked(bpf_program__set_type(hook, static_cast<bpf_prog_type>(netfilter_program)), "choose a BPF program's type");
+  checked(bpf_program__set_expected_attach_type(hook, static_cast<bpf_attach_type>(netfilter_attachment)),
+          "choose a BPF program's type");
+}
+
+Fd BpfObject::hook_output(const char* program, bool ipv4, int priority) const {
+  const struct {
+    int program, target;
+    uint32_t type, flags, family, hook;
+    int priority;
+    uint32_t hook_flags;
+  } request{program_fd(program),
+            0,
+            netfilter_attachment,
+            0,
+            ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6,
+            NF_INET_LOCAL_OUT,
+            priority,
+            0};
+  return Fd(checked(static_cast<int>(syscall(SYS_bpf, BPF_LINK_CREATE, &request, sizeof request)),
+                    "attach a BPF program to netfilter"));
 }
 
 void BpfObject::load() {

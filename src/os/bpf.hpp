@@ -12,6 +12,7 @@
 #include "os/fd.hpp"
 
 struct bpf_object;
+struct btf;
 struct ring_buffer;
 
 namespace hover {
@@ -21,6 +22,18 @@ void quieten_libbpf();
 
 // The text with which the kernel last refused one of this thread's netlink requests through libbpf. It is given once.
 [[nodiscard]] std::string take_kernels_reason();
+
+// The running kernel's description of itself.
+class KernelTypes {
+ public:
+  KernelTypes();  // Throws Error if it has none.
+
+  [[nodiscard]] bool has_function(const char* name) const;
+  [[nodiscard]] bool has_field(const char* structure, std::string_view field) const;
+
+ private:
+  std::unique_ptr<btf, void (*)(btf*)> types_;
+};
 
 // Empty without CAP_SYS_ADMIN.
 [[nodiscard]] std::string program_name(uint32_t id);
@@ -67,6 +80,8 @@ class BpfObject {
   // Makes load() pass over the other programs.
   void keep_only(std::string_view program);
   void leave_out(const char* program);
+  // For a program in the section `netfilter`, which Debian 12's libbpf does not know.
+  void make_netfilter_hook(const char* program);
   void load();
 
   // Runs a program at the tracepoint that its section names, for as long as the descriptor is open.
@@ -74,6 +89,9 @@ class BpfObject {
 
   // By name, as they are or will be made. Constants are left out.
   [[nodiscard]] std::map<std::string, MapShape> shapes() const;
+  // Runs such a program on each packet of the family that this namespace sends, likewise.
+  [[nodiscard]] Fd hook_output(const char* program, bool ipv4, int priority) const;
+
   [[nodiscard]] int map_fd(const char* map) const;
   [[nodiscard]] int program_fd(const char* program) const;
   [[nodiscard]] uint32_t program_id(const char* program) const;

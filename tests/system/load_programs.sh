@@ -25,10 +25,11 @@ try() {
 
 "$hover" init --dir "$folder" --ipv4 192.0.2.10 --ports 1883 --controllers 10.0.0.1 --balancers 10.0.1.1 > /dev/null
 try balancer 10.0.1.1 'forwarding in XDP on eth0'
-if dpkg --compare-versions "$(uname -r)" lt 6.9; then
-  try gate 10.1.0.1 'needs Linux 6.9'
+if dpkg --compare-versions "$(uname -r)" lt 6.7; then
+  try gate 10.1.0.1 'needs Linux 6.7'
 else
   try gate 10.1.0.1 'is up'
+  if grep 'replies go through' "$folder/10.1.0.1.log"; then exit 1; fi
   HOVER_NAMESPACES=$folder try gate 10.1.0.2 'for endpoints are loaded'
   "$1/unit-tests" --gtest_filter='GateKernel.APatientServers*:*TcpsOwnWord*:*ShrunkBuffer*'
 fi

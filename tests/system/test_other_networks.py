@@ -78,7 +78,9 @@ def test_the_fleets_own_hosts_and_their_containers_call_the_service(site):
     site.run("unshare", "--mount", "--net", "sh", "-ec", hosts.BOOT, "-", "box")
     site.sh(BACKEND, """ip link add boxes up type bridge; ip address add 172.17.0.1/24 dev boxes
         ip address add fd00::1/64 dev boxes nodad
-        ip link add box up master boxes type veth peer eth0 netns $(cat /mnt/box/process)""")
+        ip link add box up master boxes type veth peer eth0 netns $(cat /mnt/box/process)
+        sysctl net.ipv4.conf.all.forwarding=1 net.ipv6.conf.all.forwarding=1
+        nft 'table inet boxes { chain out { type nat hook postrouting priority 100; iifname boxes masquerade; }; }'""")
     site.sh("box", """ip link set eth0 up; ip address add 172.17.0.2/24 dev eth0; ip route add default via 172.17.0.1
         ip address add fd00::2/64 dev eth0 nodad; ip route add default via fd00::1""")
     site.sh(BALANCER, "sysctl net.ipv4.conf.all.rp_filter=2")

@@ -14,7 +14,9 @@ struct bpf_tcp_req_attrs {
   uint8_t rcv_wscale, snd_wscale, ecn_ok, wscale_ok, sack_ok, tstamp_ok, usec_ts_ok, reserved[3];
 };
 
-extern "C" [[gnu::section(".ksyms")]] int bpf_sk_assign_tcp_reqsk(__sk_buff*, sock*, bpf_tcp_req_attrs*, int);
+// Of Linux 6.9. Without it every connection is spliced, and the verifier drops the call.
+extern "C" [[gnu::section(".ksyms"), gnu::weak]] int bpf_sk_assign_tcp_reqsk(__sk_buff*, sock*, bpf_tcp_req_attrs*,
+                                                                             int);
 
 namespace hover {
 
@@ -71,7 +73,7 @@ HOVER_STEP(bounce) {
   const Address balancer = Address::of({__builtin_bswap32(addresses[0])});
   const long found = find_route(buffer, device(&GateLocal::own_device), balancer, work.in.hash, route);
   if (found == BPF_FIB_LKUP_RET_NOT_FWDED) return TC_ACT_OK;  // The balancer may be on this host.
-  return found == BPF_FIB_LKUP_RET_SUCCESS && may_tunnel_in_clear() ? leave_by(buffer, route) : drop(Drop::send_failed);
+  return may_tunnel_in_clear() ? leave_as_found(buffer, found, route) : drop(Drop::send_failed);
 }
 
 // Only a SYN's label has a use for its `attempt`, so that of any other packet can carry its step.
@@ -121,6 +123,7 @@ HOVER_STEP(reply) {
 }
 
 HOVER_INLINE bool assign_new_socket(__sk_buff* buffer, bpf_sock* listener, const Work& work) {
+  if (constants.opens_from_acks == 0) return false;
   const Terms& terms = work.judgement.terms;
   const bool scales = terms.options.scale != Offer::no_scale;
   // A later segment's timestamp would make the kernel refuse the first (PAWS), which may be on its way.
@@ -149,12 +152,24 @@ HOVER_INLINE int send_to_merger(__sk_buff* buffer, uint64_t now_ms) {
 }
 
 HOVER_INLINE void count_delivered(const Packet& packet) {
-  count(&GateCounts::delivered);
-  count(&GateCounts::delivered_bytes, packet.length);
+  if (auto* counts = only_value<GateCounts>(&counts_map)) {
+    ++counts->delivered;
+    counts->delivered_bytes += packet.length;
+  }
+}
+
+HOVER_INLINE void count_returned(const __sk_buff* buffer, const Packet& packet) {
+  const uint32_t segments = buffer->gso_segs > 1 ? buffer->gso_segs : 1;
+  if (auto* counts = only_value<GateCounts>(&counts_map)) {
+    counts->returned += segments;
+    counts->returned_bytes += packet.length + (segments - 1) * packet.payload_at;
+  }
 }
 
 // `socket` is the one that was judged. If it has closed since, the kernel would answer the packet with a RST, so the
-// packet is tied to it. That costs a route lookup. An endpoint's listener may be on a port where TCP would not look.
+// packet is tied to it. That costs a route lookup, so an established socket's are not. Such a RST is right unless the
+// socket is being moved, and then screen_reset() drops it. An endpoint's listener may be on a port where TCP would not
+// look.
 HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Splice* splice, const Work& work) {
   const Packet& packet = work.in.packet;
   // After the merger, a segment is held against the socket's own numbers.
@@ -166,6 +181,7 @@ HOVER_INLINE int hand_to_kernel(__sk_buff* buffer, bpf_sock* socket, const Splic
     count_delivered(packet);
     return TC_ACT_REDIRECT;
   } else if (packet.kind == PacketKind::segment && (work.socket.state != SocketState::none || serves_endpoints) &&
+             (socket->state != BPF_TCP_ESTABLISHED || work.judgement.replaced) &&
              call<long>(BPF_FUNC_sk_assign, buffer, socket, 0ULL) != 0) {
     return drop(Drop::out_of_order);
   }
@@ -202,7 +218,8 @@ HOVER_STEP(is_damaged) { return is_intact(buffer, tunnelled_at, work.in.packet) 
 HOVER_INLINE int act(__sk_buff* buffer, bpf_sock* socket, Splice* splice, Work& work) {
   Judgement& judgement = work.judgement;
   if (judgement.action == Action::open && socket != nullptr)
-    needs_handshake(socket) ? open_by_splice(buffer, work) : open_by_either_way(buffer, work);
+    constants.opens_from_acks == 0 || needs_handshake(socket) ? open_by_splice(buffer, work)
+                                                              : open_by_either_way(buffer, work);
   if ((judgement.action == Action::bounce || judgement.action == Action::reset) &&
       has_opened_since(buffer, work) != 0) {
     look_again(buffer, work);

@@ -125,6 +125,26 @@ HOVER_INLINE bool read_source(__sk_buff* buffer, bpf_fib_lookup& route) {
   return read_bytes(buffer, ethernet_size + 8, route.ipv6_src, sizeof route.ipv6_src);
 }
 
+// The same, and all else that a routing rule can ask of a packet with no IP options.
+HOVER_INLINE bool describe_packet(__sk_buff* buffer, bpf_fib_lookup& route) {
+  const Frame frame(buffer);
+  const uint8_t* ip = frame.begin + ethernet_size;
+  if (buffer->protocol == __builtin_bswap16(ethertype_ipv4)) {
+    if (ip + 24 <= frame.end && ip[0] == 0x45 && (load16(ip + 6) & 0x1fff) == 0) {
+      route.tos = ip[1];
+      route.l4_protocol = ip[9];
+      route.sport = load<uint16_t>(ip + 20);
+      route.dport = load<uint16_t>(ip + 22);
+    }
+  } else if (ip + 44 <= frame.end && (ip[6] == protocol::tcp || ip[6] == protocol::udp)) {
+    route.flowinfo = load<uint32_t>(ip) & __builtin_bswap32(0x0ff0'0000);
+    route.l4_protocol = ip[6];
+    route.sport = load<uint16_t>(ip + 40);
+    route.dport = load<uint16_t>(ip + 42);
+  }
+  return read_source(buffer, route);
+}
+
 // Asks the host's routes, as for a packet that `own_device` took, which is the only way that a program can ask. `route`
 // comes with its source, and may have a `tot_len` to check. Returns one of BPF_FIB_LKUP_RET_*, or less than zero.
 HOVER_INLINE long find_route(__sk_buff* buffer, uint32_t own_device, const Address& to, FlowHash hash,
@@ -132,8 +152,10 @@ HOVER_INLINE long find_route(__sk_buff* buffer, uint32_t own_device, const Addre
   constexpr uint8_t inet = 2;
   constexpr uint8_t inet6 = 10;
   route.family = to.is_ipv4() ? inet : inet6;
-  route.l4_protocol = protocol::tcp;
-  route.dport = hash.low();  // Spreads the flows over equal paths.
+  if (route.l4_protocol == 0) {
+    route.l4_protocol = protocol::tcp;
+    route.dport = hash.low();  // Spreads the flows over equal paths.
+  }
   route.ifindex = own_device;
   store(reinterpret_cast<uint8_t*>(route.ipv6_dst), to.is_ipv4() ? to.tail >> 32 : to.head);
   store(reinterpret_cast<uint8_t*>(route.ipv6_dst + 2), to.is_ipv4() ? 0 : to.tail);

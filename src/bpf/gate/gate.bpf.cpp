@@ -31,6 +31,7 @@ HOVER_PROGRAM(hover_gate_raw) { return hover::final_verdict(hover::guard_exit(bu
 // fragments.
 HOVER_PROGRAM(hover_gate_own) {
   using namespace hover;
+  if (buffer->tc_index == released) return TC_ACT_OK;  // See send_by_kernel().
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !add_link_header(buffer)) return TC_ACT_SHOT;
   if (is_reset(buffer) ? hover_is_for_this_host(buffer) != 1

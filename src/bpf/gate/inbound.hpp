@@ -6,6 +6,7 @@
 #include "bpf/gate/containers/side_doors.hpp"
 #include "bpf/gate/own_calls/own_calls.hpp"
 #include "bpf/gate/services.hpp"
+#include "bpf/gate/tcp/routine.hpp"
 #include "packet/tcp/socket_knock.hpp"
 
 namespace hover {
@@ -333,6 +334,7 @@ HOVER_INLINE int take_in(__sk_buff* buffer) {
   if (const int action = is_merged ? TC_ACT_OK : open_tunnel(buffer, *gate.tables, label); action != TC_ACT_OK)
     return action;
 
+  if (const int action = is_merged ? declined : hover_take_routine(buffer); action != declined) return action;
   return at_desk(TC_ACT_SHOT, [&](Work& work) __attribute__((always_inline)) {
     return is_merged ? take_merged(buffer, work) : take_tunnelled(buffer, gate, label, work);
   });

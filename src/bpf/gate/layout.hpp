@@ -5,7 +5,6 @@
 #include "bpf/gate/containers/doors.hpp"
 #include "packet/gate/handshake/passed_syns.hpp"
 #include "packet/gate/paths/arrivals.hpp"
-#include "packet/gate/paths/default_way.hpp"
 #include "packet/gate/tables.hpp"
 #include "packet/gate/tcp/examination.hpp"
 
@@ -14,6 +13,7 @@ namespace hover {
 // The programs' read-only data. The verifier treats it as constants, and so can bound the rows.
 struct GateConstants {
   uint32_t rows;
+  uint32_t opens_from_acks;  // The kernel can make a socket from a cookie's ACK.
 };
 
 inline constexpr uint32_t loopback_index = 1;  // In every namespace.
@@ -35,7 +35,6 @@ struct GateLocal {
   Shared<uint32_t> probe_ways[2];           // Those by which the last IPv4 and IPv6 probes' answers would have left.
   Shared<uint32_t> probe_isns[max_probes];  // Of the latest. The low bits of each are its index.
   Shared<ProbeAnswer> probe_answers[max_probes];
-  DefaultWay default_ways[2];  // For IPv4 and IPv6.
   SegmentLimits segment_limits;
   Shared<bool> has_no_syn_limit;      // The process has read the rules of nftables, and found none.
   Shared<uint64_t> heard_process_ms;  // When a packet of the gate's own last reached the fleet device's filter.

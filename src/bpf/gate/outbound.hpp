@@ -6,17 +6,24 @@
 #include "bpf/gate/own_calls/own_calls.hpp"
 #include "bpf/gate/reply.hpp"
 #include "bpf/gate/services.hpp"
-#include "bpf/gate/tcp/probe.hpp"
+#include "bpf/gate/tcp/routine.hpp"
 #include "packet/gate/paths/too_big.hpp"
 
 namespace hover {
 
-// For a RST that comes from no socket. On a balancer's host the kernel meets every backend's packets if they are not
-// diverted, so there it may reset only a connection of which the gate has a record.
+// For a RST that comes from no socket. A segment may have met the listener because its socket is being moved. And on a
+// balancer's host the kernel meets every backend's packets if they are not diverted, so there it may reset only a
+// connection of which the gate has a record.
 HOVER_STEP(screen_reset) {
+  if (find_living(work.in.hash) != nullptr) {
+    bpf_sock* socket = find_socket(buffer, work.in.packet.source, work.in.packet.outbound_flow());
+    const bool is_away = socket == nullptr || socket->state == BPF_TCP_LISTEN;
+    if (socket != nullptr) call<long>(BPF_FUNC_sk_release, socket);
+    return is_away ? drop(Drop::no_owner) : TC_ACT_OK;
+  }
   const auto* local = only_value<GateLocal>(&local_map);
   if (local == nullptr || !local->shares_host.get()) return TC_ACT_OK;
-  if (find_living(work.in.hash) != nullptr || recent_splice(work.in.hash) != nullptr) return TC_ACT_OK;
+  if (recent_splice(work.in.hash) != nullptr) return TC_ACT_OK;
   const auto is_its = [&](const ClosedRecord& closed_record) __attribute__((always_inline)) {
     return closed_record.fits({Proof::quoted_seq, work.in.packet.seq});
   };
@@ -149,11 +156,7 @@ HOVER_INLINE int send_either_way(__sk_buff* buffer, const GateTables& tables, Wo
   const Packet& packet = work.in.packet;
   if (packet.kind == PacketKind::segment)
     work.longest = buffer->gso_size != 0 ? packet.payload_at + buffer->gso_size : packet.length;
-  if (!is_reply_probe(packet)) {
-    const uint32_t segments = buffer->gso_segs > 1 ? buffer->gso_segs : 1;
-    count(&GateCounts::returned, segments);
-    count(&GateCounts::returned_bytes, packet.length + (segments - 1) * packet.payload_at);
-  }
+  if (!is_reply_probe(packet)) count_returned(buffer, packet);
   const bool wraps = tables.router_count != 0;
   if ((wraps || has_relays()) && is_for_routed_guest(buffer, work) == 1) return send_bare(buffer, work, origin);
   note_if_repeated(buffer, work);
@@ -235,15 +238,23 @@ HOVER_INLINE int let_out(__sk_buff* buffer, const GateTables& tables, Origin ori
   return action == TC_ACT_REDIRECT || (action == stays && origin == Origin::in_place) ? action : lost;
 }
 
+HOVER_INLINE int go_on_in_place(__sk_buff* buffer, uint32_t at) {
+  note_way_out(buffer->ifindex);
+  buffer->tc_index = released;  // It may meet the gate again, as on a VLAN's lower device.
+  return at == 0 ? call<int>(BPF_FUNC_redirect, buffer->ifindex, 0ULL) : not_ours;
+}
+
 // For whatever leaves by one of the host's own devices. The IP packet starts at `at`.
 HOVER_INLINE int guard_exit(__sk_buff* buffer, uint32_t at) {
+  if (buffer->tc_index == released) return not_ours;
+  if (const int action = at != 0 ? hover_stamp_routine(buffer) : declined; action != declined)
+    return action == TC_ACT_OK ? go_on_in_place(buffer, at) : lost;
   const GateTables* tables = find_tables();
-  if (tables == nullptr || buffer->tc_index == released) return not_ours;
+  if (tables == nullptr) return not_ours;
   if (is_held(tables->service, address_at(buffer, at, End::source))) {
     if (at == 0 && !add_link_header(buffer)) return lost;
-    if (const int action = let_out(buffer, *tables, Origin::in_place); action != stays) return action;
-    buffer->tc_index = released;  // It may meet the gate again, as on a VLAN's lower device.
-    return at == 0 ? call<int>(BPF_FUNC_redirect, buffer->ifindex, 0ULL) : not_ours;
+    const int action = let_out(buffer, *tables, Origin::in_place);
+    return action == stays ? go_on_in_place(buffer, at) : action;
   }
   if (!is_held(tables->service, address_at(buffer, at, End::destination))) return not_ours;
   return at_desk(lost,

@@ -4,6 +4,7 @@
 
 #include "bpf/gate/step.hpp"
 #include "bpf/gate/tap.hpp"
+#include "bpf/gate/tcp/socket.hpp"
 #include "packet/gate/paths/reply_ways.hpp"
 
 // NOLINTBEGIN(misc-definitions-in-headers)
@@ -32,7 +33,9 @@ HOVER_INLINE bool may_tunnel_in_clear() {
   return local != nullptr && !local->tunnels_by_kernel.get();
 }
 
+// A reply repeats only what has been sent, and the view's `send_next` is beyond all that is queued.
 HOVER_STEP(note_if_repeated) {
+  work.socket.send_next -= unsent_by_sender(buffer);
   if (ReplyWays* ways = find_reply_ways()) ways->note_reply(work.socket, work.in.packet, work.longest);
   return 0;
 }
@@ -61,11 +64,11 @@ HOVER_STEP(send_by_relay) {
   if (found == BPF_FIB_LKUP_RET_FRAG_NEEDED) return int{tunnel_overhead} - route.mtu_result;
   alignas(4) uint8_t label[label_size];
   write_label(label, {.backend = gate.tables->id, .leg = Leg::reply}, work.in.packet.source.is_ipv4());
-  if (found != BPF_FIB_LKUP_RET_SUCCESS || !wrap(buffer, gate.tables->self, relay, work.in.hash, label_size) ||
+  if (!is_way_out(found) || !wrap(buffer, gate.tables->self, relay, work.in.hash, label_size) ||
       call<long>(BPF_FUNC_skb_store_bytes, buffer, datagram_at, label, label_size, 0ULL) != 0) {
     return drop(Drop::send_failed);
   }
-  return leave_by(buffer, route);
+  return leave_as_found(buffer, found, route);
 }
 
 HOVER_INLINE int relay_if_need_be(__sk_buff* buffer, Work& work) {

@@ -48,18 +48,10 @@ struct Work {
   uint32_t longest = 0;       // On the way out, the size of the longest packet that a segment will be cut into.
 };
 
-// A core's last lookup of the default route. It serves until the coarse clock's next tick, a few milliseconds at most.
-struct KnownRoute {
-  uint64_t found_at_ms;
-  uint64_t longest;  // Of the packets that are known to fit.
-  bpf_fib_lookup route;
-};
-
 // Where a core keeps its work on a frame, so that the steps have the stack.
 struct Desk {
   Work work;
-  Shared<uint32_t> is_taken;     // A real-time kernel may begin a second frame on the core before the first is done.
-  KnownRoute default_routes[2];  // For IPv4 and IPv6.
+  Shared<uint32_t> is_taken;  // A real-time kernel may begin a second frame on the core before the first is done.
 };
 static_assert(sizeof(Desk) <= desk_size);
 
@@ -154,19 +146,43 @@ HOVER_INLINE Drop parse_at(__sk_buff* buffer, uint32_t at, Work& work) {
 HOVER_STEP(parse_tunnelled) { return static_cast<int>(parse_at(buffer, tunnelled_at, work)); }
 HOVER_STEP(parse_plain) { return static_cast<int>(parse_at(buffer, ethernet_size, work)); }
 
-HOVER_INLINE int leave_by(__sk_buff* buffer, const bpf_fib_lookup& route) {
+HOVER_INLINE void note_way_out(uint32_t device) {
   if (auto* local = only_value<GateLocal>(&local_map)) {
-    Shared<uint32_t>& way = local->ways_out[route.ifindex % GateLocal::way_cells];
-    if (way.get() != route.ifindex) way.set(route.ifindex);
+    Shared<uint32_t>& way = local->ways_out[device % GateLocal::way_cells];
+    if (way.get() != device) way.set(device);
   }
+}
+
+HOVER_INLINE int leave_by(__sk_buff* buffer, const bpf_fib_lookup& route) {
+  note_way_out(route.ifindex);
   return send_by(buffer, route);
+}
+
+// For a packet that needs more than a next hop, such as a route's own headers. It comes in by the gate's device, and
+// the kernel forwards it.
+HOVER_INLINE int send_by_kernel(__sk_buff* buffer) {
+  buffer->tc_index = released;
+  buffer->queue_mapping = 0;
+  return call<int>(BPF_FUNC_redirect, device(&GateLocal::own_device), uint64_t{BPF_F_INGRESS});
+}
+
+// For what find_route() has found.
+HOVER_INLINE bool is_way_out(long found) {
+  return found == BPF_FIB_LKUP_RET_SUCCESS || found == BPF_FIB_LKUP_RET_UNSUPP_LWT;
+}
+
+HOVER_INLINE int leave_as_found(__sk_buff* buffer, long found, const bpf_fib_lookup& route) {
+  // Only while the gate's rules are out of order could it be led back into its own device.
+  if (found == BPF_FIB_LKUP_RET_SUCCESS && route.ifindex == device(&GateLocal::own_device))
+    return drop(Drop::send_failed);
+  if (found == BPF_FIB_LKUP_RET_SUCCESS) return leave_by(buffer, route);
+  return is_way_out(found) ? send_by_kernel(buffer) : drop(Drop::send_failed);
 }
 
 HOVER_INLINE int send(__sk_buff* buffer, const Address& to, FlowHash hash) {
   alignas(8) bpf_fib_lookup route{};
-  const bool routed = read_source(buffer, route) &&
-                      find_route(buffer, device(&GateLocal::own_device), to, hash, route) == BPF_FIB_LKUP_RET_SUCCESS;
-  return routed ? leave_by(buffer, route) : drop(Drop::send_failed);
+  if (!describe_packet(buffer, route)) return drop(Drop::send_failed);
+  return leave_as_found(buffer, find_route(buffer, device(&GateLocal::own_device), to, hash, route), route);
 }
 
 // Hands a packet to the host's own kernel, as if it had come in by the fleet's device.
@@ -185,42 +201,9 @@ HOVER_INLINE long find_way_to_client(__sk_buff* buffer, const GateTables& tables
                                      bpf_fib_lookup& route) {
   const bool wraps = tables.router_count != 0;
   route.ipv4_src = __builtin_bswap32(tables.self.value);
-  if (!wraps && !read_source(buffer, route)) return BPF_FIB_LKUP_RET_UNREACHABLE;
+  if (!wraps && !describe_packet(buffer, route)) return BPF_FIB_LKUP_RET_UNREACHABLE;
   return find_route(buffer, device(&GateLocal::own_device), wraps ? Address::of(router_for(tables, hash)) : client,
                     hash, route);
-}
-
-// Returns 1 or 0. It is a global function, so that the verifier follows its loop only once.
-// NOLINTNEXTLINE(misc-definitions-in-headers)
-extern "C" [[gnu::noinline]] int hover_takes_default_route(uint64_t head, uint64_t tail, uint32_t family,
-                                                           uint64_t now_ms) {
-  const auto* local = only_value<GateLocal>(&local_map);
-  return local != nullptr && local->default_ways[family % 2].covers({head, tail}, now_ms) ? 1 : 0;
-}
-
-// Null unless the client takes the default route.
-HOVER_INLINE KnownRoute* shared_route_to(const Address& client, uint64_t now_ms) {
-  const uint32_t family = client.is_ipv4() ? 0 : 1;
-  if (hover_takes_default_route(client.head, client.tail, family, now_ms) == 0) return nullptr;
-  auto* desk = only_value<Desk>(&desk_map);
-  return desk != nullptr ? &desk->default_routes[family] : nullptr;
-}
-
-// As find_way_to_client(), but the clients that take the default route share its lookup.
-HOVER_INLINE long recall_way_to_client(__sk_buff* buffer, const GateTables& tables, const Address& client,
-                                       FlowHash hash, bpf_fib_lookup& route) {
-  const uint64_t size = route.tot_len;
-  const uint64_t now_ms = tables.router_count == 0 ? call<uint64_t>(BPF_FUNC_ktime_get_coarse_ns) / 1'000'000 : 0;
-  KnownRoute* known = now_ms != 0 ? shared_route_to(client, now_ms) : nullptr;
-  if (known != nullptr && known->found_at_ms == now_ms && size <= known->longest)
-    return route = known->route, BPF_FIB_LKUP_RET_SUCCESS;
-  const long found = find_way_to_client(buffer, tables, client, hash, route);
-  if (known != nullptr && found == BPF_FIB_LKUP_RET_SUCCESS) {
-    known->route = route;
-    known->longest = size;
-    known->found_at_ms = now_ms;
-  }
-  return found;
 }
 
 // `size` is that of the bare packet's longest segment, if it may be too long for its route. If it is, this returns the
@@ -231,11 +214,11 @@ HOVER_INLINE int send_to_client(__sk_buff* buffer, const GateTables& tables, con
   const uint32_t overhead = wraps ? outer_size : 0;
   alignas(8) bpf_fib_lookup route{};
   route.tot_len = size != 0 ? size + overhead : 0;
-  const long found = recall_way_to_client(buffer, tables, client, hash, route);
+  const long found = find_way_to_client(buffer, tables, client, hash, route);
   if (found == BPF_FIB_LKUP_RET_FRAG_NEEDED && size != 0) return static_cast<int>(overhead) - route.mtu_result;
-  if (found != BPF_FIB_LKUP_RET_SUCCESS || (wraps && !wrap(buffer, tables.self, router_for(tables, hash), hash)))
+  if (!is_way_out(found) || (wraps && !wrap(buffer, tables.self, router_for(tables, hash), hash)))
     return drop(Drop::send_failed);
-  return leave_by(buffer, route);
+  return leave_as_found(buffer, found, route);
 }
 
 }  // namespace hover

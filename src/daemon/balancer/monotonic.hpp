@@ -1,12 +1,10 @@
 #pragma once
 
-#include <chrono>
+#include "os/kernel_clock.hpp"
 
 namespace hover {
 
 // CLOCK_MONOTONIC, which the XDP program reads too.
-[[nodiscard]] inline uint64_t monotonic_ns() {
-  return std::chrono::nanoseconds(std::chrono::steady_clock::now().time_since_epoch()).count();
-}
+[[nodiscard]] inline uint64_t monotonic_ns() { return kernel_time() / 1ns; }
 
 }  // namespace hover

@@ -123,7 +123,6 @@ Families LinuxBackend::mend(const HostSetup::Plan& plan) {
     if (!fault.empty()) routes_alarm_.attempt(context_.mend_door);
     return wired;
   }
-  routes_alarm_.attempt([&] { default_ways_.renew(host_.clock_ms()); });
   merger_alarm_.attempt([&] { merger_.mend(host_.clock_ms()); });
   return wired;
 }

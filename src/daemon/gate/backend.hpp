@@ -7,7 +7,6 @@
 #include "daemon/gate/claims/living_flows.hpp"
 #include "daemon/gate/folder.hpp"
 #include "daemon/gate/host/buffer_floor.hpp"
-#include "daemon/gate/host/default_ways.hpp"
 #include "daemon/gate/host/linux_host.hpp"
 #include "daemon/gate/host/merger.hpp"
 #include "daemon/gate/host/repair_thread.hpp"
@@ -96,7 +95,6 @@ class LinuxBackend {
   FormerClaims former_claims_;
   HostSetup host_setup_{options_, programs_};
   Merger merger_{programs_};
-  DefaultWays default_ways_{programs_};
   BufferFloor buffer_floor_{programs_};
   FirewallWatch firewall_;
   LinuxHost host_{programs_, host_setup_};

@@ -10,7 +10,6 @@
 #include "os/fd.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/net/links.hpp"
-#include "os/net/rules.hpp"
 
 namespace hover {
 namespace {
@@ -21,12 +20,6 @@ uint8_t prefix_length(const Address& address) { return address.size() * 8; }
 constexpr uint16_t add_flags = NLM_F_ACK | NLM_F_CREATE | NLM_F_EXCL;
 
 bool is_ip(uint8_t family) { return family == AF_INET || family == AF_INET6; }
-
-DefaultWay::Network network_of(const Address& address, uint32_t length) {
-  const uint32_t bits = 128 - prefix_length(address) + length;
-  const auto leading = [](uint32_t count) { return __builtin_bswap64(count >= 64 ? ~0ULL : ~(~0ULL >> count)); };
-  return {address, {leading(bits), leading(std::max(bits, 64U) - 64)}};
-}
 
 }  // namespace
 
@@ -57,27 +50,6 @@ std::set<unsigned> devices_to_routers() {
       found.push_back(mnl_attr_get_u32(find(RTA_OIF)));
   });
   return {devices.begin(), devices.end()};
-}
-
-std::optional<std::vector<DefaultWay::Network>> exceptions_to_default_route(bool ipv4, uint32_t own_table) {
-  const uint8_t family = ipv4 ? AF_INET : AF_INET6;
-  if (has_rules_of_its_own(ipv4, own_table)) return std::nullopt;
-  bool has_one_path = true;
-  const auto ask = [&](Netlink& netlink) { netlink.begin(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = family}); };
-  const auto read = [&](const nlmsghdr& answer, auto& found) {
-    const auto find = [&](uint16_t type) { return find_attribute<rtmsg>(answer, type); };
-    const auto& route = header_of<rtmsg>(answer);
-    if (route.rtm_family != family || route.rtm_table < RT_TABLE_DEFAULT) return;
-    if (route.rtm_dst_len != 0) {
-      found.push_back(network_of(address_in(find(RTA_DST)), route.rtm_dst_len));
-    } else if (route.rtm_src_len != 0 || find(RTA_MULTIPATH) != nullptr || find(RTA_NH_ID) != nullptr ||
-               find(RTA_GATEWAY) == nullptr) {
-      // A route by source may tell services apart. With no gateway, each destination is its own next hop.
-      has_one_path = false;
-    }
-  };
-  auto networks = list_whole<DefaultWay::Network>("list the host's routes", ask, read);
-  return has_one_path ? std::optional(std::move(networks)) : std::nullopt;
 }
 
 DeviceRouting::DeviceRouting(const std::string& device)

@@ -6,7 +6,6 @@
 #include <string>
 
 #include "os/net/netlink.hpp"
-#include "packet/gate/paths/default_way.hpp"
 
 namespace hover {
 
@@ -18,11 +17,6 @@ namespace hover {
 
 // The devices by which a single-path route of the host's leads to a router.
 [[nodiscard]] std::set<unsigned> devices_to_routers();
-
-// The networks of a family that have routes of their own, outside `own_table`. Nothing if other destinations may differ
-// too, as they do with routing rules or a default route of several paths.
-[[nodiscard]] std::optional<std::vector<DefaultWay::Network>> exceptions_to_default_route(bool ipv4,
-                                                                                          uint32_t own_table);
 
 // Configures one network device. Each call can be repeated without harm, and throws Error if the kernel refuses.
 class DeviceRouting {

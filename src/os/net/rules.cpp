@@ -62,12 +62,6 @@ void change_rule(uint16_t type, const Rule& rule) {
     fail(adds ? "add a routing rule" : "remove a routing rule", error);
 }
 
-bool is_standard(const Rule& rule) {
-  return (rule.table == RT_TABLE_LOCAL && rule.priority == 0) ||
-         (rule.table == RT_TABLE_MAIN && rule.priority == main_rule_priority) ||
-         (rule.table == RT_TABLE_DEFAULT && rule.priority == main_rule_priority + 1);
-}
-
 }  // namespace
 
 std::vector<Rule> list_rules() {
@@ -94,12 +88,6 @@ uint32_t leading_priority(bool ipv4, uint32_t table, std::span<const Rule> rules
     }
   }
   return priority;
-}
-
-bool has_rules_of_its_own(bool ipv4, uint32_t own_table) {
-  return std::ranges::any_of(list_rules(), [&](const Rule& rule) {
-    return rule.ipv4 == ipv4 && rule.table != own_table && !is_standard(rule);
-  });
 }
 
 }  // namespace hover

@@ -10,8 +10,6 @@
 
 namespace hover {
 
-inline constexpr uint32_t main_rule_priority = 32'766;
-
 struct Rule {
   bool ipv4 = true;
   uint32_t table = 0;
@@ -43,8 +41,5 @@ void remove_rule(const Rule& rule);
 
 // For a rule of `table` that is to come after the one for the host's own addresses, and before all others.
 [[nodiscard]] uint32_t leading_priority(bool ipv4, uint32_t table, std::span<const Rule> rules);
-
-// Whether the family has a rule beyond the three that every host has, and those for `own_table`.
-[[nodiscard]] bool has_rules_of_its_own(bool ipv4, uint32_t own_table);
 
 }  // namespace hover

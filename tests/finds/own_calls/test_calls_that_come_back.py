@@ -1,6 +1,8 @@
 """The fleet sends a host's own call, or its container's, back to that host. The only backend gets every one."""
 
+import contextlib
 import socket
+import threading
 import time
 
 import pytest
@@ -43,6 +45,13 @@ def test_they_open_without_a_timeout_and_outlive_the_gates_process(site, nat):  
     assert ({call.backend for call in calls}, fates(calls)) == ({HOST}, {"works": len(calls)})
 
 
+def accept_some(listener):
+    """The gate's health checks call too."""
+    with contextlib.suppress(OSError):
+        for _ in range(1000):
+            listener.accept()[0].close()
+
+
 def test_a_server_can_bind_the_services_addresses(site):  # noqa: F811
     site.start()
     site.start_gate(HOST, ports=[])
@@ -50,6 +59,7 @@ def test_a_server_can_bind_the_services_addresses(site):  # noqa: F811
     for listener, address in zip(listeners, BOTH):
         listener.bind((address, PORT))
         listener.listen()
+        threading.Thread(target=accept_some, args=[listener], daemon=True).start()
     site.operate(f"backend add {HOST} --wait")
     for caller in PHONES, HOST:
         for call, address in zip(site.sockets(caller, [socket.AF_INET, socket.AF_INET6]), BOTH):

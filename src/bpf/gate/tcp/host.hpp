@@ -3,6 +3,7 @@
 #pragma once
 
 #include "bpf/frame.hpp"
+#include "bpf/gate/tcp/backstop.hpp"
 #include "bpf/gate/tcp/queue.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming)
@@ -72,6 +73,23 @@ HOVER_INLINE bool has_rules(const nf_hook_entries* list) {
   return HOVER_FIELD(entries->num_hook_entries) > 1 || HOVER_FIELD(first->priv) != nullptr;
 }
 
+// A pointer to each hook's description follows the hooks.
+HOVER_INLINE const nf_hook_ops* describe_hook(const nf_hook_entries* entries, uint32_t size, uint32_t index) {
+  const uint8_t* pointers = reinterpret_cast<const uint8_t*>(entries) +
+                            HOVER_FIELD_INFO(entries->hooks, BPF_CORE_FIELD_BYTE_OFFSET) + size * sizeof(nf_hook_entry);
+  const auto* pointer = struct_around<hlist_node>(pointers + index * sizeof(void*));
+  return struct_around<nf_hook_ops>(HOVER_FIELD(pointer->next));
+}
+
+// Whether the list for what the host sends has more than the gate's own hook.
+HOVER_INLINE bool has_output_hooks(const nf_hook_entries* list) {
+  if (list == nullptr) return false;
+  const auto* entries = struct_around<nf_hook_entries>(list);
+  if (HOVER_FIELD(entries->num_hook_entries) != 1) return true;
+  const nf_hook_ops* hook = describe_hook(entries, 1, 0);
+  return HOVER_FIELD(hook->priority) != backstop_priority;
+}
+
 // Whether a hook has rules that are not nftables'. NAT's hooks meet only a connection's first packet.
 HOVER_INLINE bool has_foreign_rules(const nf_hook_entries* list) {
   constexpr uint32_t most_hooks = 32;
@@ -80,12 +98,8 @@ HOVER_INLINE bool has_foreign_rules(const nf_hook_entries* list) {
   if (list == nullptr) return false;
   const auto* entries = struct_around<nf_hook_entries>(list);
   const uint32_t size = HOVER_FIELD(entries->num_hook_entries);
-  // A pointer to each hook's description follows the hooks.
-  const uint8_t* pointers = reinterpret_cast<const uint8_t*>(entries) +
-                            HOVER_FIELD_INFO(entries->hooks, BPF_CORE_FIELD_BYTE_OFFSET) + size * sizeof(nf_hook_entry);
   return size > most_hooks || any_index(size, [&](uint32_t index) __attribute__((always_inline)) {
-           const auto* pointer = struct_around<hlist_node>(pointers + index * sizeof(void*));
-           const auto* hook = struct_around<nf_hook_ops>(HOVER_FIELD(pointer->next));
+           const nf_hook_ops* hook = describe_hook(entries, size, index);
            const int priority = HOVER_FIELD(hook->priority);
            return HOVER_FIELD(hook->priv) != nullptr && HOVER_FIELD(&hook->pf)[1] != of_nftables &&
                   priority != nat_priority && priority != -nat_priority;
@@ -95,7 +109,8 @@ HOVER_INLINE bool has_foreign_rules(const nf_hook_entries* list) {
 HOVER_INLINE bool has_hooks(const net* host, bool ipv4) {
   if (!HOVER_HAS(host->nf)) return false;
   const auto any = [](nf_hook_entries* const* hooks) __attribute__((always_inline)) {
-    return hooks[0] != nullptr || hooks[1] != nullptr || hooks[3] != nullptr || has_rules(hooks[4]);  // Not forwarding.
+    // Not forwarding.
+    return hooks[0] != nullptr || hooks[1] != nullptr || has_output_hooks(hooks[3]) || has_rules(hooks[4]);
   };
   if (ipv4) return any(HOVER_FIELD(&host->nf.hooks_ipv4[0]));
   asm volatile("");  // Or the compiler merges the two, and the verifier cannot tell the field.

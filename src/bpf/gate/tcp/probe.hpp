@@ -52,7 +52,7 @@ HOVER_STEP(take_probe_answer) {
   work.judgement.segment = {.seq = packet.ack, .flags = tcp::rst};
   alignas(8) bpf_fib_lookup route{};
   if (packet.ack - 1 != local->probe_isns[index].get() ||
-      find_way_to_client(buffer, tables, packet.destination, {}, route) != BPF_FIB_LKUP_RET_SUCCESS) {
+      !is_way_out(find_way_to_client(buffer, tables, packet.destination, {}, route))) {
     return TC_ACT_OK;
   }
   local->probe_ways[packet.destination.is_ipv4() ? 0 : 1].set(route.ifindex);

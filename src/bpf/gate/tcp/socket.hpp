@@ -2,7 +2,7 @@
 // Reads the kernel's own socket, for a BPF program.
 #pragma once
 
-#include "bpf/interface.hpp"
+#include "bpf/gate/tcp/kernel_types.hpp"
 #include "packet/gate/tcp/echo.hpp"
 
 // The kernel's types, with only the fields that are read. libbpf finds each by name in the running kernel.
@@ -34,6 +34,7 @@ struct dst_entry {
 };
 struct sock {
   dst_entry* sk_dst_cache;
+  struct bpf_local_storage* sk_bpf_storage;
   socket_wq* sk_wq;
   sock_reuseport* sk_reuseport_cb;
   int sk_rcvbuf;
@@ -62,7 +63,7 @@ struct tcp_sock {
   tcp_options_received rx_opt;
   inet_connection_sock inet_conn;
   minmax rtt_min;
-  uint32_t rcv_nxt, rcv_wup, rcv_wnd, snd_una, write_seq, tsoffset, srtt_us, retrans_stamp, rto_stamp, segs_in,
+  uint32_t rcv_nxt, rcv_wup, rcv_wnd, snd_una, snd_nxt, write_seq, tsoffset, srtt_us, retrans_stamp, rto_stamp, segs_in,
       lsndtime, copied_seq;
   uint64_t bytes_received, bytes_acked, first_tx_mstamp;
   uint16_t total_rto, total_rto_recoveries;
@@ -101,20 +102,6 @@ struct tcp_request_sock {
 };
 // NOLINTEND(readability-identifier-naming, bugprone-reserved-identifier)
 
-// C++ ignores the attribute that does this for a whole type. The index of these files is compiled for the host.
-#ifdef __bpf__
-#define HOVER_FIELD(field) __builtin_preserve_access_index(field)
-#define HOVER_FIELD_INFO(field, what) __builtin_preserve_field_info(field, what)
-#define HOVER_TYPE_ID(value) __builtin_btf_type_id(value, 1)
-#else
-#define HOVER_FIELD(field) (field)
-#define HOVER_FIELD_INFO(field, what) \
-  uint32_t { what }
-#define HOVER_TYPE_ID(value) sizeof(value)
-#endif
-
-#define HOVER_HAS(field) (HOVER_FIELD_INFO(field, BPF_CORE_FIELD_EXISTS) != 0)
-
 // A field of a few bits, within one byte.
 #define HOVER_BITS(whole, field)                                                         \
   detail::read_bits(whole, HOVER_FIELD_INFO((whole)->field, BPF_CORE_FIELD_BYTE_OFFSET), \
@@ -126,17 +113,8 @@ extern "C" {
 [[gnu::section(".maps")]] SocketWord hover_shifts_1;  // NOLINT(misc-definitions-in-headers)
 }
 
-extern "C" [[gnu::section(".ksyms")]] void* bpf_rdonly_cast(const void*, uint32_t);
-
 namespace hover {
 namespace detail {
-
-// The struct that has `field` at `offset`. The kernel makes reading it safe, whatever is there.
-template <typename Struct>
-HOVER_INLINE const Struct* struct_around(const void* field, uint32_t offset = 0) {
-  const Struct* const type = nullptr;
-  return static_cast<const Struct*>(bpf_rdonly_cast(static_cast<const uint8_t*>(field) - offset, HOVER_TYPE_ID(*type)));
-}
 
 HOVER_INLINE uint64_t read_bits(const void* whole, uint32_t offset, uint32_t left_shift, uint32_t right_shift) {
   const uint8_t* at = static_cast<const uint8_t*>(whole) + offset;
@@ -173,15 +151,27 @@ HOVER_INLINE bool is_restored(const sock* socket) {
 
 }  // namespace detail
 
-HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
-  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
-  if (tcp == nullptr) return;
+// Whether any map has a value for it. Most have none, and this spares them the calls.
+HOVER_INLINE bool has_storage(const tcp_sock* tcp) {
+  return HOVER_FIELD(reinterpret_cast<const sock*>(tcp)->sk_bpf_storage) != nullptr;
+}
+
+HOVER_INLINE uint32_t count_shift_of(bpf_sock* socket) {
+  const auto* shift = call<uint32_t*>(BPF_FUNC_sk_storage_get, &hover_shifts_1, socket, 0ULL, 0ULL);
+  return shift != nullptr ? *shift : 0;
+}
+
+// The end of the window that it has offered.
+HOVER_INLINE uint32_t window_edge_of(const tcp_sock* tcp) {
+  return HOVER_FIELD(tcp->rcv_wup) + HOVER_FIELD(tcp->rcv_wnd);
+}
+
+// All but the count's shift. It makes no call, so the compiler leaves out whatever is not used.
+HOVER_INLINE void view_tcp(const bpf_sock* socket, const tcp_sock* tcp, SocketView& view) {
   view.state = SocketState::open;
   view.clock = detail::read_clock(tcp);
   view.stamped = StampMark::is_on(view.clock);
   view.counts_stalls = StampMark::counts_stalls(view.clock);
-  if (const auto* shift = call<uint32_t*>(BPF_FUNC_sk_storage_get, &hover_shifts_1, socket, 0ULL, 0ULL))
-    view.count_shift = *shift;
   view.receive_next = HOVER_FIELD(tcp->rcv_nxt);
   view.bytes_received = HOVER_FIELD(tcp->bytes_received);
   view.window = HOVER_FIELD(tcp->rcv_wnd);
@@ -201,6 +191,20 @@ HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
   constexpr uint8_t both_ways = 3;  // SHUTDOWN_MASK
   view.is_held = HOVER_FIELD(reinterpret_cast<const sock*>(tcp)->sk_shutdown) != both_ways;
   view.finished = socket->state == BPF_TCP_FIN_WAIT1;
+}
+
+HOVER_INLINE void view_open_socket(bpf_sock* socket, SocketView& view) {
+  const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
+  if (tcp == nullptr) return;
+  view_tcp(socket, tcp, view);
+  view.count_shift = count_shift_of(socket);
+}
+
+// How much of what its server has written the socket that sent this has yet to send for the first time.
+HOVER_INLINE uint32_t unsent_by_sender(__sk_buff* buffer) {
+  bpf_sock* sender = buffer->sk;
+  const auto* tcp = sender != nullptr ? call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, sender) : nullptr;
+  return tcp != nullptr ? HOVER_FIELD(tcp->write_seq) - HOVER_FIELD(tcp->snd_nxt) : 0;
 }
 
 // Of the client's full segments, as the kernel has measured them.

@@ -142,7 +142,7 @@ HOVER_INLINE Splice* follow_splice(bpf_sock* socket, const FlowHash& hash, Socke
 HOVER_INLINE uint32_t overshoot_of(bpf_sock* socket, const Packet& packet) {
   const auto* tcp = call<tcp_sock*>(BPF_FUNC_skc_to_tcp_sock, socket);
   if (tcp == nullptr || packet.kind != PacketKind::segment || !may_answer_cookie(packet)) return 0;
-  const uint32_t offered = HOVER_FIELD(tcp->rcv_wup) + HOVER_FIELD(tcp->rcv_wnd);
+  const uint32_t offered = window_edge_of(tcp);
   const uint32_t next = HOVER_FIELD(tcp->rcv_nxt);
   const uint32_t edge = after(next, offered) ? next : offered;
   return after(packet.seq, edge) ? packet.seq - edge : 0;

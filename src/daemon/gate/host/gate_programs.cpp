@@ -5,6 +5,7 @@
 
 #include <linux/bpf.h>
 #include "daemon/gate/containers/endpoint_programs.hpp"
+#include "daemon/gate/host/preflight.hpp"
 #include "embedded/closings_bpf.hpp"
 #include "embedded/gate_bpf.hpp"
 #include "gate/placement/held_addresses.hpp"
@@ -122,7 +123,7 @@ std::map<std::string, MapShape> GatePrograms::shapes_for(GateLayout layout) {
 }
 
 void GatePrograms::set_layout(BpfObject& object, const GateLayout& layout) {
-  const GateConstants constants{layout.rows};
+  const GateConstants constants{layout.rows, kernel_opens_from_acks() ? 1U : 0U};
   object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});
 }
 

@@ -9,6 +9,7 @@
 #include "daemon/gate/upgrade/former_setup.hpp"
 #include "daemon/host_names.hpp"
 #include "gate/placement/held_addresses.hpp"
+#include "os/kernel_clock.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/net/ipsec.hpp"
 #include "os/wait.hpp"
@@ -18,14 +19,13 @@ namespace hover {
 namespace {
 
 constexpr std::array sides = {Side::egress, Side::ingress};
-constexpr uint32_t least_mtu = 1280;  // Below this a device loses IPv6.
 
 constexpr size_t most_ways_in = 16;
 constexpr Duration rest_between_looks = 5s;
 constexpr Duration longest_between_probes = 1500ms;
 
-// A program can ask for a route only in the name of a device that forwards. Nothing that arrives on this one is
-// forwarded, since its filter takes every packet.
+// A program can ask for a route only in the name of a device that forwards. Nothing arrives on this one but what the
+// gate puts there.
 void allow_route_lookups(const char* family) { ensure_sysctl(device_setting(family, gate_device, "forwarding"), 1); }
 
 // A firewall's reverse-path check asks for the route that a reply would take, and drops the client's packet if that
@@ -36,7 +36,7 @@ void lay_decoy() {
   ensure_sysctl(device_setting("ipv4", decoy_device, "ignore_routes_with_linkdown"), 1);
   DeviceRouting routing(decoy_device);
   routing.join_group(decoy_group);
-  routing.bring_up(least_mtu, 1);
+  routing.bring_up(least_device_mtu, 1);
   routing.cover_family(true, 1, gate_routing_table);
 }
 
@@ -96,8 +96,8 @@ void HostSetup::note_missed(Instant now) {
 
 // A firewall drops probes after the gate's filter has seen them. Another's BPF program does so before.
 void HostSetup::note_blocked(Instant now) {
-  const Instant heard_at{static_cast<int64_t>(programs_.local().heard_process_ms.get()) * 1ms};
-  if (now - heard_at > longest_between_probes) note_missed(now);
+  const Duration heard_at = static_cast<int64_t>(programs_.local().heard_process_ms.get()) * 1ms;
+  if (kernel_time() - heard_at > longest_between_probes) note_missed(now);
 }
 
 HostSetup::Plan HostSetup::plan() const {
@@ -111,6 +111,7 @@ HostSetup::Plan HostSetup::plan() const {
   std::ranges::transform(programs_.local().probe_ways, plan.probe_ways.begin(), &Shared<uint32_t>::get);
   plan.has_last_port = gate.tables->service.has_port(UINT16_MAX) || gate.services->has_last_port;
   plan.has_routed_guests = programs_.local().has_routed_guests.get();
+  plan.wraps_replies = gate.tables->router_count != 0 || programs_.reply_ways().has_relays();
   plan.missed_at = missed_at_;
   return plan;
 }
@@ -125,7 +126,8 @@ HostSetup::Outcome HostSetup::mend(const Plan& plan) {
     has_missed_replies_ = has_missed_replies_ || misses_replies;
     if (plan == plan_ && outcome_.fault.empty()) ufw_.keep(plan.addresses, now());
     // The kernel gives no notice of a change to its cookies.
-    if (!changes_.changed() && !misses_replies && plan == plan_ && outcome_.fault.empty() && !syn_cookies_.is_off())
+    if (!changes_.changed() && !misses_replies && plan == plan_ && outcome_.fault.empty() && !syn_cookies_.is_off() &&
+        !direct_replies_.is_due(now()))
       return outcome_;
     plan_ = plan;
     outcome_ = set_up();
@@ -207,10 +209,17 @@ std::vector<Link> HostSetup::devices_in() const {
   return devices;
 }
 
+// An operator who has lowered the fleet's MTU knows of a narrow way that the host's routes may not.
+bool HostSetup::may_reply_directly() const {
+  constexpr uint32_t usual_mtu = 1500;
+  return !plan_.wraps_replies && !options_.in_container && device_mtu_ != UINT32_MAX &&
+         plan_.mtu + tunnel_overhead >= std::min(device_mtu_.load(), usual_mtu);
+}
+
 // The programs tell TCP of a segment that is too long for a device, but a firewall may drop that error, and the kernel
 // shows them a route's own MTU only if it is locked. So the routes that most replies take are asked here.
 uint32_t HostSetup::room() const {
-  uint32_t room = plan_.mtu;
+  uint32_t room = may_reply_directly() ? device_mtu_.load() : plan_.mtu;
   const std::vector<Link> links = list_links();
   const auto follow = [&](const std::optional<RouteFacts>& route, uint32_t overhead) {
     if (!route) return;
@@ -232,17 +241,18 @@ void HostSetup::open_device() {
     const std::scoped_lock lock(device_mutex_);
     device_.swap(opened);  // The old one is closed without the lock, since that too can take long.
   }
-  DeviceRouting(gate_device).bring_up(std::max(hover::device_mtu(gate_device), least_mtu), 1);
+  DeviceRouting(gate_device).bring_up(std::max(hover::device_mtu(gate_device), least_device_mtu), 1);
   allow_route_lookups("ipv4");
+  accept_own_sources(gate_device);
   // An heir may have to reset the clients of another pool's IPv6 address. A kernel can be built or booted without IPv6.
   if (sysctl_value(fmt::format("net/ipv6/conf/{}/forwarding", gate_device))) allow_route_lookups("ipv6");
 }
 
-// The MTU leaves room for the tunnel, and holds the server's segments to that. The programs must be in place, and know
-// of a lower one, before any socket meets it.
+// The MTU leaves room for any tunnel, and holds the server's segments to that. The programs must be in place, and know
+// of a lower one, before any socket meets it. Sockets that reply directly never learn it.
 void HostSetup::size_device() const {
-  const uint32_t mtu = std::max(room(), least_mtu);
-  programs_.local().own_mtu = mtu;
+  const uint32_t mtu = std::max(room(), least_device_mtu);
+  programs_.local().own_mtu = may_reply_directly() ? 0 : mtu;
   DeviceRouting(gate_device).bring_up(mtu, 1);
 }
 
@@ -313,8 +323,7 @@ void HostSetup::tend_other_devices(std::span<const Link> devices) {
     }
     const FilterPlace guard{link.index, Side::egress, guard_filter_priority};
     const bool is_fleets = is_among(devices, link);
-    const bool is_used =
-        is_fleets || (link.is_ethernet && plan_.ways_out.contains(link.index)) || attached_filter(guard) != 0;
+    const bool is_used = is_fleets || plan_.ways_out.contains(link.index) || attached_filter(guard) != 0;
     if (!is_used && !likely_ways_out_.contains(link.index) && !ways_to_services_.contains(link.index)) continue;
     if (const auto fault = egress_fault(link)) {
       if (is_used) unguarded = fault;
@@ -327,9 +336,9 @@ void HostSetup::tend_other_devices(std::span<const Link> devices) {
 
 void HostSetup::route_services(std::span<const Link> devices, HostFaults& faults, std::vector<std::string>& lesser) {
   ServiceRoutes routes(devices, plan_.has_last_port);
-  std::vector<Address> diverted = routes.earlier_addresses();
-  diverted.insert(diverted.end(), plan_.addresses.begin(), plan_.addresses.end());
-  diverter_.tend(devices, diverted);
+  std::vector<Address> held = routes.earlier_addresses();
+  held.insert(held.end(), plan_.addresses.begin(), plan_.addresses.end());
+  diverter_.tend(devices, held);
   std::vector<Address> routed;
   HostFaults refused;
   for (const Address& address : plan_.addresses) {
@@ -348,6 +357,7 @@ void HostSetup::route_services(std::span<const Link> devices, HostFaults& faults
     routes.remove_others(plan_.addresses);
     diverter_.tend(devices, plan_.addresses);
   });
+  direct_replies_.tend(!devices.empty() && may_reply_directly() ? plan_.addresses : std::vector<Address>(), now());
   const std::scoped_lock lock(routed_mutex_);
   routed_ = std::move(routed);
 }

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <set>
 
+#include "daemon/gate/host/direct_replies.hpp"
 #include "daemon/gate/host/gate_programs.hpp"
 #include "daemon/gate/host/preflight.hpp"
 #include "daemon/gate/host/service_routes.hpp"
@@ -39,6 +40,7 @@ class HostSetup {
     std::set<unsigned> ways_out;  // Devices by which the programs have sent packets.
     std::array<unsigned, 2> probe_ways{};
     bool has_last_port = false;
+    bool wraps_replies = false;  // For routers or relays.
     bool has_routed_guests = false;
     std::optional<Instant> missed_at;  // The kernel gives no notice of a program that hides the filters.
 
@@ -77,6 +79,7 @@ class HostSetup {
  private:
   Outcome set_up();
   [[nodiscard]] std::vector<Link> devices_in() const;
+  [[nodiscard]] bool may_reply_directly() const;
   [[nodiscard]] uint32_t room() const;
   void check_carriers(HostFaults& faults) const;
   void open_device();
@@ -110,6 +113,7 @@ class HostSetup {
   std::set<unsigned> likely_ways_out_ = devices_to_routers();  // These are guarded before their first reply.
   std::set<unsigned> ways_to_services_;
   Plan plan_;
+  DirectReplies direct_replies_{programs_};
 };
 
 }  // namespace hover

@@ -1,12 +1,13 @@
 #include "daemon/gate/host/linux_host.hpp"
 
 #include "daemon/gate/host/socket_closer.hpp"
+#include "os/kernel_clock.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/sockets/tcp_call.hpp"
 
 namespace hover {
 
-uint64_t LinuxHost::clock_ms() { return std::chrono::steady_clock::now().time_since_epoch() / 1ms; }
+uint64_t LinuxHost::clock_ms() { return kernel_time() / 1ms; }
 
 SocketView LinuxHost::socket(const Address& service, const Flow& flow) { return programs_.look(service, flow).socket; }
 

@@ -2,11 +2,11 @@
 
 #include <sys/utsname.h>
 
-#include <cstring>
 #include <filesystem>
 #include <set>
 
 #include "fleet/base/text.hpp"
+#include "os/bpf.hpp"
 #include "os/fd.hpp"
 #include "os/net/host_facts.hpp"
 #include "os/net/next_hops.hpp"
@@ -23,20 +23,35 @@ std::string kernel_release() {
   return system.release;
 }
 
+struct KernelFeatures {
+  bool counts_timeouts;  // Stamps need that. All else that the programs must have is older.
+  bool opens_from_acks;
+};
+
+const KernelFeatures& kernel_features() {
+  static const KernelFeatures features = [] {
+    const KernelTypes types;
+    return KernelFeatures{types.has_field("tcp_sock", "total_rto"), types.has_function("bpf_sk_assign_tcp_reqsk")};
+  }();
+  return features;
+}
+
 }  // namespace
 
 std::optional<std::string> kernel_fault() {
-  if (strverscmp(kernel_release().c_str(), "6.9") < 0) {
-    return fmt::format(
-        "a gate needs Linux 6.9 or later, and this is {}; on Debian 12, install linux-image-6.12-amd64 and reboot",
-        kernel_release());
-  }
   if (!std::filesystem::exists("/sys/kernel/btf/vmlinux")) {
     return "a gate needs /sys/kernel/btf/vmlinux; mount /sys, and use a kernel that is built with "
            "CONFIG_DEBUG_INFO_BTF";
   }
+  if (!kernel_features().counts_timeouts) {
+    return fmt::format(
+        "a gate needs Linux 6.7 or later, and this is {}; on Debian 12, install linux-image-6.12-amd64 and reboot",
+        kernel_release());
+  }
   return std::nullopt;
 }
+
+bool kernel_opens_from_acks() { return kernel_features().opens_from_acks; }
 
 std::vector<Link> fleet_devices(const FleetConfig& fleet, Ipv4 address, const std::string& interface) {
   std::set<std::string> names{interface.empty() ? device_with(address).value_or("") : interface};

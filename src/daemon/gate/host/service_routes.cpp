@@ -9,8 +9,6 @@
 namespace hover {
 namespace {
 
-constexpr uint32_t longest_other_prefix = 2;  // In the gate's table, of any route but the local ones.
-
 bool contains(const auto& range, const auto& value) { return std::ranges::find(range, value) != range.end(); }
 
 }  // namespace
@@ -33,6 +31,26 @@ void ServiceRoutes::want(const Rule& rule) {
   wanted_.push_back(rule);
 }
 
+// The rule for replies must not take the programs' questions for a route, which are asked in the name of the gate's
+// device, nor other backends' replies to this host's containers. They jump to a spare copy of a rule that is not for
+// them.
+void ServiceRoutes::pass_forwarded(const Address& address, Rule landing) {
+  Rule jump{.ipv4 = landing.ipv4,
+            .table = landing.table,
+            .priority = std::max(landing.priority, 2U) - 1,
+            .source = address,
+            .in_device = gate_device,
+            .jumps_to = ++landing.priority};
+  landing.out_device = "lo";
+  want(landing);
+  want(jump);
+  if (sysctl_value(device_setting("ipv6", "all", "forwarding")) != 1) return;
+  for (const Link& link : fleet_devices_) {
+    jump.in_device = link.name;
+    want(jump);
+  }
+}
+
 // The way out comes first, so that no packet from the service ever leaves by another.
 void ServiceRoutes::add(const Address& address) {
   const bool ipv4 = address.is_ipv4();
@@ -45,36 +63,29 @@ void ServiceRoutes::add(const Address& address) {
   DeviceRouting device(gate_device);
   device.cover_family(ipv4, 0, gate_routing_table);
 
-  // Neither kind takes a program's question for a route, which is asked in a device's name and with no port. A
-  // firewall's reverse-path check has no port either, but IPv4 files a path's MTU under the route that it finds without
-  // one. The two are never joined: Linux would then route a packet that a firewall has changed without its ports.
   const Rule base{
       .ipv4 = ipv4, .table = gate_routing_table, .priority = leading_priority(ipv4, gate_routing_table, listed_)};
+  Rule local = base;
+  local.skipped_length = longest_covering_prefix;
+
+  // A firewall's reverse-path check must miss this rule, and has no port. But IPv4 files a path's MTU under the route
+  // that it finds without one, so it has the decoy instead. The two are never joined: Linux would then route a packet
+  // that a firewall has changed without its ports.
   Rule replies = base;
   replies.source = address;
   replies.needs_port = !ipv4 && !has_last_port_;
   replies.in_device = replies.needs_port ? "" : "lo";
   replies.skipped_group = decoy_group;
+  if (replies.needs_port) pass_forwarded(address, local);
   want(replies);
 
-  Rule arrivals = base;
-  arrivals.skipped_length = longest_other_prefix;
   for (const Link& link : fleet_devices_) {
-    arrivals.in_device = link.name;
-    want(arrivals);
-    // Other backends' replies to this host's containers are forwarded as any are.
-    if (replies.needs_port && sysctl_value(device_setting("ipv6", "all", "forwarding")) == 1) {
-      want({.ipv4 = ipv4,
-            .table = gate_routing_table,
-            .priority = std::max(base.priority, 2U) - 1,
-            .source = address,
-            .in_device = link.name,
-            .jumps_to = main_rule_priority});
-    }
+    local.in_device = link.name;
+    want(local);
   }
-  arrivals.in_device.clear();
-  arrivals.out_device = "lo";
-  want(arrivals);
+  local.in_device.clear();
+  local.out_device = "lo";
+  want(local);
 
   DeviceRouting("lo").add_local_route(address, gate_routing_table);
   if (ipv4) device.add_source_address(address);

@@ -29,6 +29,7 @@ class ServiceRoutes {
 
  private:
   void want(const Rule& rule);
+  void pass_forwarded(const Address& address, Rule landing);
 
   std::span<const Link> fleet_devices_;
   bool has_last_port_;
