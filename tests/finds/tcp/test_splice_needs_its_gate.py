@@ -20,7 +20,7 @@ def test_a_connection_without_stamps_outlives_its_gates_programs(site, trigger):
     site.sh(PHONES, "sysctl net.ipv4.tcp_timestamps=0")
     [call] = site.calls(PHONES, [IPV4])
     site.sh(HOST, f"""kill -9 $(cat /run/gate.pid); sleep 0.5; ip address add {IPV4} dev lo
-        ip link del hover0; tc qdisc del dev eth0 clsact; tc qdisc del dev lo clsact""")
+        ip link del hover0; tc qdisc del dev eth0 clsact""")
     site.sh(ROUTER, f"ip route add {IPV4} via {HOST}")
     found = fate(call, patience_s=3)
     assert found == "works", f"BROKEN: the call {found}"
