@@ -88,6 +88,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [health](health.md) | Health checks that a well server never sees |
 | [serving-health](serving-health.md) | A backend is healthy only if it serves its share of phones |
 | [reply-paths](reply-paths.md) | A gate probes the way that its replies take, and relays them if they are lost |
+| [gate/next](gate/next.md) | What is left of the gate's wiring and cost |
 | [direct-replies](gate/direct-replies.md) | Replies take the host's own routes while the gate's process lives, and the kernel falls back by itself |
 | [short-paths](gate/short-paths.md) | Plain segments take short paths, and are not tied to their socket |
 | [gate-cost](gate-cost.md) | What a SYN and a connection cost |
