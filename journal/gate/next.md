@@ -6,7 +6,7 @@ Read [foreign-address](../own_calls/foreign-address.md), [direct-replies](direct
 
 - **Going back.** A masqueraded container's calls that 0.7.0 opened on the container's own host hang if that gate returns to 0.6.1. All other calls survive both ways. The marked case of `test_own_calls_outlive_an_upgrade.py` shows it.
 - A container that is neither routed nor masqueraded can no longer call its host's server at the service's address. Nor can a host with no route to that address, or while no balancer is up. The changelog has the step.
-- A host that keeps the service's address on `lo` keeps its own calls, for any pool. The manual says to take it off. `doctor` should say so too.
+- A host that keeps the service's address on `lo` keeps its own calls, for any pool. The package refuses to upgrade such a host, and the manual says to take it off. `doctor` should say so too.
 - A forged segment from the service's address now reaches a host's own call, as it would any client's.
 - A fake SYN costs a fifth more, since each answer has a route lookup of its own.
 
@@ -25,7 +25,7 @@ Read [foreign-address](../own_calls/foreign-address.md), [direct-replies](direct
 ## Not run
 
 - MPLS, SRv6 and IPsec to clients. The emulated Debian kernel has them. The backstop's `is_enveloped` has never fired.
-- Real ufw, firewalld and Docker. Their rules were imitated. The package's refusal of other rules against foreign addresses has no test.
+- Real ufw, firewalld and Docker. Their rules were imitated.
 - Linux 6.7 and 6.8, of which Debian has no package. Their verifiers may refuse what 6.12's takes.
 - The simulation has none of this wiring, nor the short paths. No record of clients has run direct replies under faults or a flood.
 
