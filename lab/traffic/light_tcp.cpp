@@ -120,6 +120,11 @@ void LightTcp::take_ack(const Packet& packet, Micros now) {
   if (advances || next_ == acknowledged_) restart_timer(now);
 }
 
+bool LightTcp::is_dropped_by_pf(const Packet& packet, Micros now) const {
+  return handset_.timestamps && packet.timestamp_at != 0 &&
+         is_too_far_for_pf(echo_, packet.timestamp, std::chrono::microseconds(now - echo_at_));
+}
+
 LightTcp::News LightTcp::receive(const Packet& packet, std::string_view payload, Micros now, Output& out) {
   if (!open_) return finish_handshake(packet, now, out);
   const bool in_window = packet.seq - expected_ < own_window;
@@ -129,7 +134,7 @@ LightTcp::News LightTcp::receive(const Packet& packet, std::string_view payload,
     return {};
   }
   const bool timed = handset_.timestamps && packet.timestamp_at != 0;
-  if (timed && is_too_far_for_pf(echo_, packet.timestamp, std::chrono::microseconds(now - echo_at_))) return {};
+  if (is_dropped_by_pf(packet, now)) return {};
   const bool is_next = between(packet.seq, expected_, packet.end_seq());
   if (packet.has(tcp::syn) || (timed && after(echo_, packet.timestamp)) || (!in_window && !is_next)) {
     out.push_back(segment(next_, tcp::ack, now));

@@ -37,6 +37,7 @@ class LightTcp {
   [[nodiscard]] Segment segment(uint32_t seq, uint8_t flags, Micros now) const;
   [[nodiscard]] Segment segment_from(uint32_t seq, Micros now) const;
   [[nodiscard]] News finish_handshake(const Packet& packet, Micros now, Output& out);
+  [[nodiscard]] bool is_dropped_by_pf(const Packet& packet, Micros now) const;
   void take_ack(const Packet& packet, Micros now);
   void transmit(Micros now, Output& out);
   void restart_timer(Micros now);

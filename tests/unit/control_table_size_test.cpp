@@ -15,6 +15,7 @@ struct TableSize : Edits {
   void finish_upgrade() { ASSERT_EQ(ask({.op = Op::finish_upgrade}).ruling, Ruling::done); }
   void lose(const std::vector<Target>& some) {
     std::vector<Target> named;
+    named.reserve(some.size());
     for (const Target& target : some) named.push_back({target.address});
     ASSERT_EQ(ask({.op = Op::remove, .targets = named, .force = true}).ruling, Ruling::done);
   }

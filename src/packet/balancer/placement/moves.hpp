@@ -123,8 +123,8 @@ class Moves {
     for (; place + 1 < former_doors && former_door(entrance, place).is_recent; ++place) {
       const FormerDoor earlier = FormerDoor::unpack(former_door(entrance, place).what);
       if (earlier.door.pool != former.door.pool || earlier.door.value != former.door.value) continue;
-      if (earlier.from < former.from) former.from = earlier.from;
-      if (earlier.end > former.end) former.end = earlier.end;
+      former.from = earlier.from < former.from ? earlier.from : former.from;
+      former.end = earlier.end > former.end ? earlier.end : former.end;
       break;
     }
     put_first(splits_[entrance], place, former.pack());
