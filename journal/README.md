@@ -17,6 +17,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [loose-entries](loose-entries.md) | A silent gate's entry is followed only once the others deny the packet; the odds of a stray |
 | [syn-copies](syn-copies.md) | A slot's former gate keeps two backends from answering one SYN |
 | [placement/offers-in-xdp](placement/offers-in-xdp.md) | A storm's moved SYNs need no thread and no budget, and a table never shrinks |
+| [placement/next](placement/next.md) | What is left for storms of new clients |
 | [handshake/shared-cookie](handshake/shared-cookie.md) | Why gates do not all give a SYN the same cookie |
 | [placing-trials](placing-trials.md) | What dropping, waiting and asking would cost, for the bugs of placing that are left |
 | [unconfirmed-boots](unconfirmed-boots.md) | What a backend gets that boots while no quorum is in reach |
@@ -252,3 +253,4 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [reply-paths](reply-paths.md) | `probe-back-off.patch` |
 | [measured-paths](measured-paths.md) | `stateless-paths.patch`, `reordering.py`, `reordering.toml` |
 | [wills](wills.md) | `dense_will.cpp` |
+| [handshake/shared-cookie](handshake/shared-cookie.md) | `shared_cookie.py` |
