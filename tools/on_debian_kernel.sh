@@ -3,7 +3,8 @@
 # `tools/install-packages kernels` installs what it needs. For example:
 #   tools/on_debian_kernel.sh "$PWD/build/bin/unit-tests --gtest_filter='Xdp*:Udp*'"
 # A second argument names another kernel: a .deb, or a metapackage such as linux-image-6.12-amd64.
-# CORES says how many cores it has, 2 by default. A whole lab needs 5 or more.
+# CORES says how many cores it has. A whole lab needs 5 or more. By default it has two, which take turns in one thread:
+# side by side, one can crash the kernel as it boots, by running code that the other is patching.
 set -eu
 job=${1:?usage: on_debian_kernel.sh COMMAND [KERNEL]}
 kernel=${2:-linux-image-amd64}
@@ -48,7 +49,8 @@ END
 chmod +x initrd/init
 (cd initrd && find . | cpio --quiet -o -H newc) > initrd.cpio
 
-qemu-system-x86_64 -accel tcg -cpu max -smp "${CORES:-2}" -m 4096 -nic none -nographic -no-reboot \
+threads=${CORES:+multi}
+qemu-system-x86_64 -accel "tcg,thread=${threads:-single}" -cpu max -smp "${CORES:-2}" -m 4096 -nic none -nographic -no-reboot \
   -kernel kernel/boot/vmlinuz-* -initrd initrd.cpio -append "console=ttyS0 quiet panic=-1" \
   -virtfs local,path=/,mount_tag=host,security_model=none,readonly=on,multidevs=remap < /dev/null | tee log
 grep -q "^exit code 0" log

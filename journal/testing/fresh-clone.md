@@ -54,3 +54,8 @@ Of the next three trials of 0.7.0, one broke `streams_keep_moving`. The trial it
 No fleet could pass that trial. [This was known](../lone-lost-packets.md#the-halt-and-the-share), and the check has no excuse for it.
 
 The limit could stay if a dragged client exchanged one more message before its stream began, since that resets its timeout. That changes the workload, and is not built.
+
+## The emulated kernel
+
+`make kernels` failed once on a loaded machine, before any of our programs ran: Linux 6.12 hit an `int3` 2 s into its boot. We take that for one emulated core running code that the other was patching, and did not reproduce it.
+The two cores now take turns in one thread. The check used little more than one core anyway.
