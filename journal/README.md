@@ -10,6 +10,10 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | Entry | Decision |
 | --- | --- |
 | [lookup-by-claims](lookup-by-claims.md) | Ask the gates, and keep no history of tables |
+| [claims/claims-with-numbers](claims/claims-with-numbers.md) | A claim has rough numbers, and XDP follows it without asking; replaces the index, the filter and the outlines |
+| [claims/entries-that-fit](claims/entries-that-fit.md) | Exact numbers let an entry cover a window, and end the stray on a reused port |
+| [claims/one-table-one-log](claims/one-table-one-log.md) | Balancers and heirs read one log of a gate's connections |
+| [claims/next](claims/next.md) | What is left |
 | [full-copy](full-copy.md) | Balancers do not copy every connection |
 | [claim-index](claim-index.md) | How a balancer holds nine million claims; revised by [claims-at-scale](claims-at-scale.md) |
 | [whom-to-ask](whom-to-ask.md) | Which gates a lookup asks, and why a cookie is weak evidence |
@@ -226,6 +230,10 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [lab-tunnel](lab-tunnel.md) | `judge_large.cpp`, `many_machines.sh`, `spare-late-machines.patch`, `steal.py` |
 | [lab-wire](lab-wire.md) | `one-under-attack.toml`, `two-shares.toml` |
 | [lookup-by-claims](lookup-by-claims.md) | `deploy_history.cpp` |
+| [claims/claims-with-numbers](claims/claims-with-numbers.md) | A claim has rough numbers, and XDP follows it without asking; replaces the index, the filter and the outlines |
+| [claims/entries-that-fit](claims/entries-that-fit.md) | Exact numbers let an entry cover a window, and end the stray on a reused port |
+| [claims/one-table-one-log](claims/one-table-one-log.md) | Balancers and heirs read one log of a gate's connections |
+| [claims/next](claims/next.md) | What is left |
 | [lookup-speed](lookup-speed.md) | `lookup_floor.cpp` |
 | [lost-tails](lost-tails.md) | `lost_tails.py` |
 | [main-job](main-job.md) | `main-job.toml` |
