@@ -20,7 +20,7 @@ Read [foreign-address](../own_calls/foreign-address.md), [direct-replies](direct
 4. **A packet and its reply cost 1.16 to 1.20, against 1.10.** Not yet timed apart: the backstop, the guard running twice on the uplink (tcx, then the lasting filter), and the process rereading sockets.
 5. FOU is not built, and the merger stays.
 6. Bounces and relays are dropped where IPsec covers them. `send_by_kernel` should do for them, but has not been tried there.
-7. `TCP_SAVED_SYN` is only documented. `GateTables::is_abandoned` can go.
+7. `TCP_SAVED_SYN` is only documented. `GateTables::is_abandoned` can go. `doctor` checks the rule for replies, but not those for arrivals.
 
 ## Not run
 

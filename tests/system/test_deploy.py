@@ -276,7 +276,7 @@ def test_doctor_names_each_missing_part_of_a_gate_and_a_restart_mends_it(site):
                           (f"ip address del {IPV4}/32 dev hover0", f"lacks the address {IPV4}"),
                           (f"ip route del local {IPV6} dev lo table 6080", f"lacks the address {IPV6}"),
                           (f"ip rule del from {IPV4} table 6080", f"no rule sends what comes from {IPV4}"),
-                          (f"ip -6 rule del from {IPV6} table 6080", f"no rule sends what comes from {IPV6}")):
+                          (f"ip -6 rule del from {IPV6} priority 6080", f"no rule sends what comes from {IPV6}")):
         found = site.sh(host, f"systemctl stop windhover-gate; {damage}; hover doctor || true")
         assert re.search(f"FAULT  filters: .*{fault}", found) and "no gate is running" in found, found
         site.sh(host, "systemctl restart windhover-gate")
