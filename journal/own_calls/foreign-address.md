@@ -51,6 +51,9 @@ Early demultiplexing ties a packet to its socket before routing, and Linux forwa
 
 All thirteen marked cases pass. Three tests went with the mechanism that they pinned: two held that a forged segment from the service's address is refused, which no client of a service can ask, and one expected a call to hang.
 
+A second model read most of the changed tests. It found one stricter and five as strict, and two real losses, both by design and now in the manual.
+A container that is neither routed nor masqueraded cannot call the service, and a backend no longer drops segments from the service's address as martians.
+
 ## Going back
 
 0.6.1 does not restore an IPv4 local route, and does not know the new rules. `going_back.sh` does both once its filter is on the loopback, and the package arranges that.

@@ -75,3 +75,10 @@ def test_clients_pass_ufws_rule_against_addresses_that_are_not_local(site):  # n
     eventually(lambda: site.sh(HOST, "iptables -S ufw-not-local").count(f"-d {IPV4}/32") == 1)
     calls += site.calls(PHONES, [IPV4] * 3)
     assert fates(calls) == {"works": 7}
+
+
+def test_dockers_rule_for_a_published_port_takes_no_client(site):  # noqa: F811
+    site.sh(HOST, f"""nft 'table ip docker {{ chain in {{ type nat hook prerouting priority dstnat;
+        fib daddr type local tcp dport {PORT} dnat to 172.17.0.2; }}; }}'""")
+    serve(site)
+    assert fates(site.calls(PHONES, [IPV4] * 3)) == {"works": 3}
