@@ -37,6 +37,8 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [starved-gates](starved-gates.md) | Why a gate that is behind skips lookups, and a regression that was noise |
 | [ten-times](ten-times.md) | What grows with the fleet |
 | [pools-and-shares](pools-and-shares.md) | Each pool's table is sized by its own weights |
+| [udp/offers](udp/offers.md) | A datagram is offered to gates, and they bounce it |
+| [udp/records](udp/records.md) | How a gate records UDP flows and QUIC connections |
 
 ## The balancer
 

@@ -19,6 +19,7 @@ LAYERS = [
     ["lab/scenario"],
     ["lab/fleet"],
     ["lab/check", "lab/rivals"],
+    ["lab/quic"],
     ["lab/traffic", "lab/wire"],
     ["lab/bench"],
     ["lab/run"],

@@ -342,9 +342,8 @@ void play_data_ports(const std::stop_token& stop, const UdpSocket& socket) {
 SharedSet first_set(const ScaleFleet& fleet, const SigningKey& signing) {
   const Date date = date_after({});
   const FleetConfig config = fleet.config();
-  std::vector<Row> rows = {
-      service_key(default_name).row({.exists = {true, date}, .ipv6 = {config.service.ipv6, date}}),
-      listener_key(default_name, Protocol::tcp, config.service.ports[0]).row({.state = {Listening::open, date}})};
+  std::vector<Row> rows = {service_key(default_name).row({.exists = {true, date}, .ipv6 = {config.service.ipv6, date}}),
+                           listener_key(default_name, config.service.ports[0]).row({.state = {Listening::open, date}})};
   for (uint32_t i = 0; i < fleet.backends; ++i)
     rows.push_back(member(i).row({{backend_id(i), date}, {Presence::in, date}, {{}, date}, {1, date}}));
   return view_of(commit({}, std::move(rows), 1, signing), default_name);

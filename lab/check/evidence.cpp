@@ -43,12 +43,12 @@ RunEvidence RunEvidence::read(const Folder& folder) {
   RunEvidence evidence;
   evidence.plan = Plan::load(folder);
   evidence.facts = read_facts(folder);
-  std::apply(
-      [&](auto&... holder) { (load(holder), ...); },
-      std::tie(evidence.calls, evidence.stalls, evidence.comebacks, evidence.syns, evidence.syn_acks, evidence.resets,
-               evidence.moves, evidence.losses, evidence.lookups, evidence.server_events, evidence.deliveries,
-               evidence.moved_wait_bins, evidence.wait_bins, evidence.wait_tallies, evidence.ecmp_changes,
-               evidence.tallies, evidence.table_uses, evidence.hindrances, evidence.loads, evidence.cpu_uses));
+  std::apply([&](auto&... holder) { (load(holder), ...); },
+             std::tie(evidence.calls, evidence.stalls, evidence.comebacks, evidence.syns, evidence.syn_acks,
+                      evidence.resets, evidence.moves, evidence.losses, evidence.lookups, evidence.server_events,
+                      evidence.deliveries, evidence.moved_wait_bins, evidence.wait_bins, evidence.wait_tallies,
+                      evidence.ecmp_changes, evidence.tallies, evidence.table_uses, evidence.hindrances, evidence.loads,
+                      evidence.cpu_uses, evidence.quic_calls));
   for (const auto& loading : loads) loading.wait();
   for (auto& loading : loads) loading.get();
   return evidence;

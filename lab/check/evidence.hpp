@@ -56,6 +56,7 @@ struct RunEvidence {
   ByFlow<LookupSeen> lookups;
   ByFlow<ServerEvent> server_events;
   std::vector<Delivery> deliveries;
+  std::vector<QuicCall> quic_calls;
   std::vector<WaitBin> wait_bins;
   std::vector<MovedWaitBin> moved_wait_bins;
   std::vector<WaitTally> wait_tallies;

@@ -90,7 +90,8 @@ void measure_load(const Run& run, Report& report) {
                                             static_cast<double>(reached), static_cast<double>(asked)));
   };
   compare("connections", report.connections, run.scenario.traffic.connections);
-  compare("packets_per_s", report.packets_per_s, run.scenario.traffic.packets_per_s);
+  compare("packets_per_s", report.packets_per_s,
+          run.scenario.traffic.packets_per_s + run.scenario.traffic.quic_packets_per_s);
   compare("flood_flows", report.flood_flows, asked_of(run.scenario, &Event::flows));
   compare("surge_connections", report.surge_connections, asked_of(run.scenario, &Event::connections));
 }

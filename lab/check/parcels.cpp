@@ -44,8 +44,8 @@ void pack_parcels(const Plan& plan, const fs::path& records, const fs::path& par
 bool is_history_file(const std::string& name) { return is_facts_file(name) || holds_any_of<EcmpChange>(name); }
 
 bool is_summary_file(const std::string& name) {
-  return !is_history_file(name) &&
-         !holds_any_of<Call, Stall, Comeback, Syn, SynAck, Reset, Move, Loss, ServerEvent, Delivery, LookupSeen>(name);
+  return !is_history_file(name) && !holds_any_of<Call, QuicCall, Stall, Comeback, Syn, SynAck, Reset, Move, Loss,
+                                                 ServerEvent, Delivery, LookupSeen>(name);
 }
 
 }  // namespace hover::lab

@@ -209,6 +209,19 @@ enum class Ending : uint8_t {
   failed_final_check,
 };
 
+// One QUIC connection, written by its router when it ends. `at` is when its client began to connect.
+struct QuicCall {
+  static constexpr std::string_view record_name = "quic";
+  Micros at;
+  FlowId flow;          // Its first.
+  Micros connected_at;  // Zero if it never did.
+  Micros ended_at;
+  Micros longest_wait;  // Beyond the round trip.
+  uint32_t backend;
+  uint16_t rebindings;
+  Ending ending;
+};
+
 // One client's connection, written when it ends. `at` is when the client began to connect.
 struct Call {
   static constexpr std::string_view record_name = "call";

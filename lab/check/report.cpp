@@ -27,6 +27,17 @@ json::object object_of(const std::vector<WaitTally>& seconds) {
           {"fresh_over_1_s", column(&WaitTally::fresh_over_1_s)}};
 }
 
+json::object object_of(const QuicReport& quic) {
+  if (quic.connected + quic.not_connected == 0) return {};
+  return {{"connections", quic.connections},
+          {"connected", quic.connected},
+          {"not_connected", quic.not_connected},
+          {"rebound", quic.rebound},
+          {"broken", quic.broken},
+          {"closed_at_deadline", quic.closed_at_deadline},
+          {"longest_wait_ms", object_of(quic.longest_wait_ms, "connections")}};
+}
+
 json::object rows_of(const Report& report) {
   return {
       {"connections", report.connections},
@@ -59,6 +70,7 @@ json::object rows_of(const Report& report) {
       {"left_uneven", report.left_uneven},
       {"reconnects_per_s",
        json::object{{"mean", report.reconnects_per_s.mean}, {"peak", report.reconnects_per_s.peak}}},
+      {"quic", object_of(report.quic)},
       {"calls", report.calls},
       {"least_packets_per_s", std::llround(report.least_packets_per_s)},
       {"lost_with_backend", report.lost_with_backend},

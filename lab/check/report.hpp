@@ -42,6 +42,17 @@ struct ServiceReport {
   }
 };
 
+// The QUIC clients' part. They count in `connections`, `broken`, `strays` and `new_on_draining` too.
+struct QuicReport {
+  int64_t connections = 0;
+  int64_t connected = 0;
+  int64_t not_connected = 0;
+  int64_t rebound = 0;
+  int64_t broken = 0;
+  int64_t closed_at_deadline = 0;
+  WaitSummary longest_wait_ms;  // Each connection's, on the first machine.
+};
+
 // The verdict on one run. docs/lab.md defines the fields.
 struct Report {
   std::string name;
@@ -75,6 +86,7 @@ struct Report {
   int64_t left_uneven = 0;
   RateSummary reconnects_per_s;
   std::vector<ServiceReport> services;
+  QuicReport quic;
 
   int64_t calls = 0;               // Connections that clients attempted.
   double least_packets_per_s = 0;  // Over any 5 s. The mean hides clients that gave way during a fault.

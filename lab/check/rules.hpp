@@ -83,6 +83,9 @@ void judge_rebalances(const Run& run, Report& report);
 // phase_rules.cpp
 void measure_phases(const Run& run, Report& report);
 
+// quic_rules.cpp. It adds to the rows of the others, so it comes last.
+void judge_quic(const Run& run, Report& report);
+
 // share_rule.cpp
 void judge_shares(const Run& run, Report& report);
 

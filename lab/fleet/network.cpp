@@ -97,7 +97,7 @@ void raise_firewall(const NetNamespace& space) {
     ct state invalid drop
     iif lo accept
     ip saddr 10.0.0.0/8 accept
-    tcp dport {} accept
+    meta l4proto {{ tcp, udp }} th dport {} accept
   }}
 }}
 )",

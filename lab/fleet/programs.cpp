@@ -33,7 +33,7 @@ Command hurried(Command command) {
 
 }  // namespace
 
-void Programs::init(const FleetPlan& fleet) const {
+void Programs::init(const FleetPlan& fleet, bool has_quic) const {
   run_tool({program_path("hover"),
             "init",
             "--dir",
@@ -43,7 +43,7 @@ void Programs::init(const FleetPlan& fleet) const {
             "--ipv6",
             std::string(vip6),
             "--ports",
-            std::to_string(vip_port),
+            fmt::format(fmt::runtime(has_quic ? "{0},{0}/quic" : "{0}"), vip_port),
             "--controllers",
             address_list(NodeKind::control, controller_count),
             "--balancers",

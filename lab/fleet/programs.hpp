@@ -22,7 +22,7 @@ struct Programs {
   bool has_endpoints = false;
 
   // Makes the fleet's configuration and keys with `hover init`.
-  void init(const FleetPlan& fleet) const;
+  void init(const FleetPlan& fleet, bool has_quic = false) const;
 
   // A balancer, a gate, a controller, or a backend's server.
   [[nodiscard]] Command node(Node node, std::uint32_t address, bool first_start) const;

@@ -12,12 +12,14 @@
 // | floods   | machine      | the fabric    | the operator's namespace                                           |
 // | observer | machine      | the fabric    | none                                                               |
 //
-// All but chat servers hear the same lines, and skip those that are not for them. Counts are for the
-// whole lab and already scaled, so each process takes its own share.
+// Routers hold the QUIC clients, so they too answer "open" and "done". All but chat servers hear the same lines, and
+// skip those that are not for them. Counts are for the whole lab and already scaled, so each process takes its own
+// share.
 //
 //   open                      open the starting connections; clients answer "open"
 //   begin NANOSECONDS         the scenario's time 0, as a LabTime
 //   rehash
+//   rebind SHARE
 //   flood KIND FLOWS SECONDS
 //   surge CONNECTIONS SECONDS
 //   finish                    the duration is over: routers stop dropping; clients make the final check and answer

@@ -47,6 +47,8 @@ std::string amounts(const Event& event) {
       return fmt::format(" of {} fake {} flows", event.flows, name_of(event.kind));
     case Action::surge:
       return fmt::format(" of {} phones", event.connections);
+    case Action::rebind:
+      return fmt::format(" {:g}% of the QUIC clients", event.share * 100);
     case Action::rebalance:
       return fmt::format(" at {} connections a second", event.rate);
     default:

@@ -151,6 +151,9 @@ std::shared_future<void> Director::begin(Event event, Instant start) {
       if (lab_.plan.machine == 0) lab_.facts.note({.kind = FactKind::rehashed});
       lab_.tell("rehash");
       break;
+    case Action::rebind:
+      lab_.tell(fmt::format("rebind {:f}", event.share));
+      break;
     case Action::flood:
       lab_.tell(fmt::format("flood {} {} {:f} {}", name_of(event.kind), event.flows, *event.for_s,
                             event.service.value_or(0)));

@@ -55,7 +55,7 @@ Lab::Lab(Programs planned, Scenario played)
 void Lab::start(const Sandbox& sandbox, const LabOptions& options) {
   clock.set_origin(steady_now());
   plan.save(folder);
-  if (plan.machine == 0) programs.init(scenario.fleet);
+  if (plan.machine == 0) programs.init(scenario.fleet, scenario.traffic.quic_connections != 0);
   build_network(sandbox, options);
   machines.emplace(plan, folder, operator_space(), facts);
   transfers.emplace(plan, operator_space()).spread(folder.fleet());
@@ -187,6 +187,7 @@ void Lab::begin() {
   }
   tell("open");
   for (RoleProcess& role : clients) role.expect("open", open_patience);
+  for (RoleProcess& router : routers()) router.expect("open", open_patience);
   save_old_disks();
   zero_ = machines->reach(Stage::open);
   std::this_thread::sleep_until(instant_of(0));

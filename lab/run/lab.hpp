@@ -26,6 +26,7 @@ class Lab {
   void start(const Sandbox& sandbox, const LabOptions& options);
   // Opens the starting connections, and returns at the scenario's time 0.
   void begin();
+  [[nodiscard]] auto routers() { return std::ranges::subrange(wire.begin(), wire.begin() + std::ssize(clients)); }
   // Says a line of role.hpp to the routers, clients and observer.
   void tell(std::string_view line);
   // Prints what is happening, with the scenario's time.

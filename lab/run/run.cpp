@@ -165,6 +165,7 @@ void Run::show_progress() {
 void Run::final_check() {
   if (lab_.plan.machine == 0) lab_.say("final check: every open connection must answer");
   for (RoleProcess& clients : lab_.clients) clients.expect("done", final_check_patience);
+  for (RoleProcess& router : lab_.routers()) router.expect("done", final_check_patience);
   lab_.machines->reach(Stage::checked);
 }
 

@@ -49,11 +49,12 @@ const std::vector<Form>& forms() {
       {"flood", {"kind", "flows", "for_s"}, {"service"}},
       {"surge", {"connections", "for_s"}, {"service"}},
       {"rebalance", {"rate"}, {}},
+      {"rebind", {"share"}, {}},
   };
   return all;
 }
 
-constexpr std::array<std::string_view, 3> flood_kinds{"syn", "ack", "rst"};
+constexpr std::array<std::string_view, 4> flood_kinds{"syn", "ack", "rst", "initial"};
 
 // Every key that some action takes.
 Keys action_keys() {

@@ -85,7 +85,7 @@ TrafficPlan read_traffic(const TomlValue& value, double scale) {
   const TomlTable table =
       value.table({"connections", "packets_per_s", "zipf", "mean_lifetime_s", "payload_bytes", "ipv6_share",
                    "no_timestamps_share", "bare_keepalive_share", "idle_share", "vanish_share", "loss", "rtt_ms",
-                   "patience_s", "light_share", "least_first_try", "backoff_s"});
+                   "patience_s", "light_share", "least_first_try", "backoff_s", "quic_share"});
   const auto up_to = [&](std::string_view key, double most) {
     const auto amount = table.find(key);
     return amount ? amount->number(0, most) : 0;
@@ -93,6 +93,11 @@ TrafficPlan read_traffic(const TomlValue& value, double scale) {
   TrafficPlan traffic;
   traffic.connections = scaled(table.at("connections").integer(0, max_count), scale);
   traffic.packets_per_s = table.at("packets_per_s").number(0, max_count) * scale;
+  const double quic_share = up_to("quic_share", 1);
+  traffic.quic_connections = std::llround(static_cast<double>(traffic.connections) * quic_share);
+  traffic.quic_packets_per_s = traffic.packets_per_s * quic_share;
+  traffic.connections -= traffic.quic_connections;
+  traffic.packets_per_s -= traffic.quic_packets_per_s;
   traffic.zipf = up_to("zipf", 10);
   traffic.mean_lifetime_s = up_to("mean_lifetime_s", max_count);
   traffic.ipv6_share = up_to("ipv6_share", 1);

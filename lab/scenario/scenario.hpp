@@ -44,6 +44,7 @@ enum class Action : uint8_t {
   flood,
   surge,
   rebalance,
+  rebind,
 };
 
 // Whether its targets go down.
@@ -52,7 +53,7 @@ enum class Action : uint8_t {
 }
 
 enum class DiskState : uint8_t { kept, empty, old };
-enum class FloodKind : uint8_t { syn, ack, rst };
+enum class FloodKind : uint8_t { syn, ack, rst, initial };
 enum class Ecmp : uint8_t { modulo, resilient };
 
 // One event, with its ranges and draws already resolved. Fields that its action does not take keep their defaults.
@@ -120,8 +121,10 @@ struct Between {
 
 // The `[traffic]` table.
 struct TrafficPlan {
-  int64_t connections = 0;
+  int64_t connections = 0;  // With the next, only TCP's.
   double packets_per_s = 0;
+  int64_t quic_connections = 0;
+  double quic_packets_per_s = 0;
   double zipf = 0;
   double mean_lifetime_s = 0;
   Between<int> payload_bytes = {40, 400};

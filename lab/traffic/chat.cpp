@@ -12,6 +12,7 @@
 
 #include "lab/check/record_file.hpp"
 #include "lab/fleet/network.hpp"
+#include "lab/quic/quic_crowd.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "lab/traffic/conversation.hpp"
 #include "lab/traffic/login_pace.hpp"
@@ -208,6 +209,7 @@ class ChatProcess {
 
 int run_chat(const RoleSetup& role) {
   const Scenario scenario = load_scenario(role.folder.scenario(), role.plan.scale);
+  if (scenario.traffic.quic_connections != 0 && is_new_process()) serve_quic(own_address());
   const Fd listener =
       fork_for(scenario.fleet.endpoints != 0 ? listen_in_endpoints(role, scenario.fleet) : listen_on_host(scenario));
   const size_t processes = scenario.fleet.endpoints != 0 ? scenario.fleet.endpoints : first_processes(scenario);

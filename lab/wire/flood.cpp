@@ -4,6 +4,7 @@
 
 #include "lab/check/marks.hpp"
 #include "lab/fleet/layout.hpp"
+#include "lab/quic/model_quic.hpp"
 
 namespace hover::lab {
 
@@ -36,6 +37,10 @@ Bytes build_flood_packet(FloodKind kind, Random& random, int service) {
                   .seq = word(),
                   .ack = word(),
                   .window = 65535};
+  if (kind == FloodKind::initial) {
+    return build_udp(segment.source, segment.source_port, segment.destination, vip_port,
+                     ModelPacket{QuicKind::initial, random.next()}.write(QuicSender::client));
+  }
   if (random.chance(0.5)) segment.timestamp = {.value = word(), .echo = word()};
   if (kind == FloodKind::syn) {
     segment.flags = tcp::syn;

@@ -43,7 +43,7 @@ class FakeSender {
     const Shape shape{balancer, static_cast<int>(fake.size())};
     Bytes& run = runs_[shape];
     run.insert(run.end(), fake.begin(), fake.end());
-    if (run.size() == longest_run * fake.size()) send(shape, run);
+    if (run.size() == longest_run * fake.size() || run.size() + fake.size() > most_bytes) send(shape, run);
   }
 
   void flush() {
@@ -55,6 +55,7 @@ class FakeSender {
  private:
   using Shape = std::pair<uint32_t, int>;  // The balancer, and each packet's size.
   static constexpr size_t longest_run = 64;
+  static constexpr size_t most_bytes = 65'000;
 
   void send(Shape shape, Bytes& run) {
     const Fd& port = ports_[sends_++ % ports_.size()];

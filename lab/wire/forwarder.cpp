@@ -15,6 +15,7 @@
 #include "os/wait.hpp"
 #include "packet/hash.hpp"
 #include "packet/tunnel.hpp"
+#include "packet/udp/datagram.hpp"
 
 namespace hover::lab {
 namespace {
@@ -107,6 +108,7 @@ void Forwarder::run(const std::stop_token& stop) {
     if (due(next_hindrance_, 1s, now_)) write_hindrance();
 
     release_held();
+    serve_quic_clients();
 
     bool more = repeat(reply_batches_per_round, [&] { return read_gates(); });
     more |= role_.plan.machines > 1 && read_bundles();
@@ -147,8 +149,12 @@ std::optional<Forwarder::Parsed> Forwarder::parse_client_packet(ByteView bytes, 
   Parsed parsed;
   const bool sound = parse(bytes.data(), bytes.data() + bytes.size(), parsed.packet) == Drop::none;
   parsed.is_segment = sound && parsed.packet.kind == PacketKind::segment;
-  // Like a real router, it reads no ports from anything but a whole segment, and passes on what it cannot read.
-  if (!parsed.is_segment) parsed.packet.source_port = parsed.packet.destination_port = 0;
+  Packet udp;
+  const bool is_datagram = !sound && parse_udp(bytes.data(), bytes.data() + bytes.size(), std::ssize(bytes), udp) &&
+                           udp.kind == PacketKind::datagram;
+  if (is_datagram) parsed.packet = udp;
+  // Like a real router, it reads ports only from a whole segment or datagram, and passes on what it cannot read.
+  if (!parsed.is_segment && !is_datagram) parsed.packet.source_port = parsed.packet.destination_port = 0;
   const auto flow = id_of(way == Way::from_client ? parsed.packet.inbound_flow() : parsed.packet.outbound_flow());
   if (!flow) return std::nullopt;
   parsed.flow = *flow;
@@ -283,6 +289,12 @@ bool Forwarder::serve_light_clients() {
   return true;
 }
 
+void Forwarder::serve_quic_clients() {
+  std::vector<Bytes> sent;  // The uplink does not copy them.
+  quic_.tick(micros(role_.clock.at(now_)), [&](Bytes& packet) { admit(sent.emplace_back(std::move(packet))); });
+  uplink_.flush();
+}
+
 void Forwarder::admit(std::span<uint8_t> bytes) {
   const auto parsed = parse_client_packet(bytes, Way::from_client);
   if (!parsed) return;
@@ -364,6 +376,7 @@ void Forwarder::send_to_balancer(std::span<uint8_t> bytes, const Parsed& parsed)
 }
 
 void Forwarder::send_to_client(ByteView bytes, FlowId flow) {
+  if (quic_.take(bytes, flow, micros(role_.clock.at(now_)))) return;
   const uint32_t tail = address_tail_of(flow);
   if (light_ && light_->has_heard(worker_of_client(tail))) return light_->add(worker_of_client(tail), bytes);
   const bool timestamps = tail < client_block(static_cast<int>(router_of_client(tail)), false);

@@ -9,6 +9,7 @@
 #include "lab/fleet/light_link.hpp"
 #include "lab/fleet/role.hpp"
 #include "lab/fleet/router_lag.hpp"
+#include "lab/quic/quic_crowd.hpp"
 #include "lab/wire/delay_line.hpp"
 #include "lab/wire/ecmp.hpp"
 #include "lab/wire/flood.hpp"
@@ -32,6 +33,7 @@ class Forwarder {
   void rehash() { ++rehashes_; }
   void stop_dropping() { loss_ = 0; }
   void add_flood(const Flood& flood);
+  [[nodiscard]] QuicCrowd& quic() { return quic_; }
 
  private:
   // A packet's headers, and the client that it is from or to.
@@ -57,6 +59,7 @@ class Forwarder {
   void write_tally();
   void write_hindrance();
   void release_held();
+  void serve_quic_clients();
 
   // These return whether there may be more.
   bool read_clients(int tun);
@@ -104,6 +107,7 @@ class Forwarder {
   DelayLine downward_;
   DelayLine keepalives_;
   FlowWatch watch_;
+  QuicCrowd quic_{role_, scenario_};
 
   Instant next_greetings_;
   Instant next_probes_;

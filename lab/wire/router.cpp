@@ -16,12 +16,9 @@ Flood read_flood(std::istream& words, const RoleSetup& role, Random random) {
   double seconds = 0;
   int service = 0;
   words >> kind >> flows >> seconds >> service;
-  return {kind == "syn" ? FloodKind::syn : (kind == "ack" ? FloodKind::ack : FloodKind::rst),
-          (flows + role.index) / role.plan.routers,
-          micros(role.clock.now()),
-          micros(seconds),
-          random,
-          service};
+  FloodKind named{};
+  while (name_of(named) != kind) named = FloodKind(static_cast<int>(named) + 1);
+  return {named, (flows + role.index) / role.plan.routers, micros(role.clock.now()), micros(seconds), random, service};
 }
 
 }  // namespace
@@ -38,7 +35,16 @@ int run_router(const RoleSetup& role) {
     std::string verb;
     words >> verb;
     if (verb == "rehash") forwarder.rehash();
-    if (verb == "finish") forwarder.stop_dropping();
+    if (double share = 0; verb == "rebind" && words >> share) forwarder.quic().rebind(share);
+    if (verb == "open") {
+      forwarder.quic().open();
+      std::cout << "open\n" << std::flush;
+    }
+    if (verb == "finish") {
+      forwarder.stop_dropping();
+      forwarder.quic().finish();
+      std::cout << "done\n" << std::flush;
+    }
     if (verb == "flood") forwarder.add_flood(read_flood(words, role, Random(flood_seeds.next(), 0)));
   }
   return 0;

@@ -130,6 +130,8 @@ void Balancer::handle(const Received& message, Instant now, uint16_t port) {
                    poller_.take(message, answer, now);
                    if (const auto gate = poller_.member_at(from); gate && !answer.is_early_page)
                      pacer_.hear(*gate, answer.status, now);
+                   if (const auto gate = answer.status.quic_id_lengths != 0 ? poller_.member_at(from) : std::nullopt)
+                     udp_search_.hear(*gate, answer.status.quic_id_lengths);
                  },
                  [&](const Query& query) { answer_query(message, query, now); },
                  [&](const Answers& answers) { take_answers(from, answers, now); },
@@ -290,6 +292,7 @@ void Balancer::handle_referral(const Referral& referral, Instant now) {
 
 void Balancer::run_slow_task(SlowTask slow_task, const Arrival& arrival, ByteView bytes, Instant now) {
   const Packet& packet = arrival.packet;
+  if (slow_task == SlowTask::udp_search) return udp_search_.take(arrival, bytes);
   if (slow_task == SlowTask::claimed_syn) return take_syn(arrival, bytes, now);
   if (slow_task != SlowTask::doubt && !arrival.bounced) {
     // An earlier packet's lookup may have ended while this one was queued.
@@ -391,6 +394,7 @@ void Balancer::tick(Instant now) {
   lookups_.note_vouched(uplink_.vouched_at(exchange_.version()));
   lookups_.tick(paid, now);
   pacer_.tick(now);
+  udp_search_.tick(paid, engine_.starts_with("xdp") ? Engine::xdp : Engine::sockets, now);
   clearing_.tick(now);
   for (const auto& [arrival, bytes] : early_syns_.tick(now)) take_syn(arrival, bytes, now);
   for (const auto& [arrival, bytes] : syn_search_.tick(paid, now)) offer_to_claimant(arrival, bytes);

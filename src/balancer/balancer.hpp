@@ -12,6 +12,7 @@
 #include "balancer/placement/weights_in_force.hpp"
 #include "balancer/resets/clearing.hpp"
 #include "balancer/resets/reset_pacer.hpp"
+#include "balancer/udp/search.hpp"
 #include "balancer/uplink.hpp"
 #include "balancer/withdrawal/router_link.hpp"
 #include "balancer/withdrawal/withdrawal.hpp"
@@ -174,6 +175,7 @@ class Balancer {
   Poller poller_;
   Lookups lookups_;
   ResetPacer pacer_{view_.tables()};
+  UdpSearch udp_search_{view_, claims_, outbox_};
   Clearing clearing_{view_.tables(), claims_, poller_, channel_};
   SynSearch syn_search_{view_.tables(), peers_, channel_, outbox_.drops};
   EarlySyns early_syns_{view_.tables(), claims_, poller_, outbox_.drops};

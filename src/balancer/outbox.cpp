@@ -10,8 +10,11 @@ void Outbox::send(const Verdict& verdict, ByteView packet) {
   std::vector<Bytes> datagrams = tables != nullptr ? split_for(*tables, way.label, packet) : std::vector<Bytes>();
   if (datagrams.empty()) std::ranges::copy(packet, &datagrams.emplace_back(label_size + packet.size())[label_size]);
   Packet parsed;
-  const bool has_path = tables != nullptr && parse(packet.data(), packet.data() + packet.size(), parsed) == Drop::none;
-  if (has_path) parsed.called = tables->called_at(parsed.destination);
+  const uint8_t* end = packet.data() + packet.size();
+  const bool is_tcp = tables != nullptr && parse(packet.data(), end, parsed) == Drop::none;
+  if (is_tcp) parsed.called = tables->called_at(parsed.destination);
+  const bool has_path =
+      is_tcp || (tables != nullptr && read_udp(*tables, packet.data(), end, parsed) != UdpUse::unserved);
   for (Bytes& bytes : datagrams) {
     uint8_t path = 0;
     if (has_path) {

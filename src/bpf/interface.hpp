@@ -16,6 +16,14 @@ struct PlainMappedValue {
   int (*map_flags)[BPF_F_MMAPABLE];
 };
 
+// A slot for another map. The process makes such a map only when it has something to put there.
+struct ReplaceableValue {
+  int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS];
+  int (*key_size)[sizeof(uint32_t)];
+  int (*value_size)[sizeof(uint32_t)];
+  int (*max_entries)[1];
+};
+
 // One value for each CPU, which the loader sizes.
 struct PlainPerCpuValue {
   int (*type)[BPF_MAP_TYPE_PERCPU_ARRAY];

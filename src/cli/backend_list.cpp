@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "daemon/config.hpp"
+#include "daemon/controller/api/api_fields.hpp"
 #include "fleet/base/text.hpp"
 #include "fleet/set/backend_set.hpp"
 #include "fleet/set/service_text.hpp"
@@ -12,7 +13,7 @@ namespace {
 
 // `owners` names the service that has each address and port so far.
 boost::json::object parse_service(const TomlTable& entry,
-                                  std::map<std::pair<std::string, int64_t>, std::string>& owners) {
+                                  std::map<std::pair<std::string, ServicePort>, std::string>& owners) {
   const std::string name = entry.at("name").parse(checked_name);
   boost::json::object service = {{"name", name}};
   std::vector<std::string> addresses;
@@ -22,19 +23,16 @@ boost::json::object parse_service(const TomlTable& entry,
   }
   if (addresses.empty()) entry.refuse("needs an address; give ipv4, ipv6 or both");
 
-  const std::vector<TomlValue> ports = entry.at("ports").list();
-  if (ports.empty() || ports.size() > Service::max_ports) {
-    entry.at("ports").refuse(fmt::format("must list 1 to {} ports", Service::max_ports));
-  }
-  boost::json::array numbers;
-  for (const TomlValue& value : ports) {
-    const int64_t port = numbers.emplace_back(value.integer(1, UINT16_MAX)).as_int64();
+  const std::vector<ServicePort> ports = parse_ports(entry.at("ports"));
+  for (size_t place = 0; place < ports.size(); ++place) {
     for (const std::string& address : addresses) {
-      const auto [owner, is_free] = owners.try_emplace({address, port}, name);
-      if (!is_free) value.refuse(fmt::format("port {} of {} is already listed for {}", port, address, owner->second));
+      const auto [owner, is_free] = owners.try_emplace({address, ports[place].on_the_wire()}, name);
+      if (is_free) continue;
+      entry.at("ports").list()[place].refuse(
+          fmt::format("port {} of {} is already listed for {}", ports[place], address, owner->second));
     }
   }
-  service["ports"] = std::move(numbers);
+  service["ports"] = ports_json(ports);
   const std::optional<TomlValue> pool = entry.find("pool");
   const std::optional<TomlValue> split = entry.find("split");
   if (pool && split) split->refuse("give either this or pool");
@@ -85,7 +83,7 @@ std::optional<boost::json::array> parse_service_list(const TomlValue& document) 
   const std::optional<TomlValue> list = document.table({"backend", "service"}).find("service");
   if (!list) return std::nullopt;
   absl::flat_hash_set<std::string> names;
-  std::map<std::pair<std::string, int64_t>, std::string> owners;
+  std::map<std::pair<std::string, ServicePort>, std::string> owners;
   boost::json::array services;
   for (const TomlValue& value : list->list()) {
     const TomlTable entry = value.table({"name", "ipv4", "ipv6", "ports", "pool", "split"});

@@ -42,15 +42,6 @@ Address address_in(const std::optional<TomlValue>& value, bool ipv4) {
 Service parse_service(const TomlTable& table) {
   Service service{.ipv4 = address_in(table.find("ipv4"), true), .ipv6 = address_in(table.find("ipv6"), false)};
   if (!service.ipv4 && !service.ipv6) table.refuse("needs an address: add ipv4, ipv6 or both");
-  const std::vector<TomlValue> ports = table.at("ports").list();
-  if (ports.empty() || ports.size() > Service::max_ports) {
-    table.at("ports").refuse(fmt::format("must list 1 to {} ports", Service::max_ports));
-  }
-  for (size_t i = 0; i < ports.size(); ++i) {
-    const auto port = static_cast<uint16_t>(ports[i].integer(1, 65535));
-    if (service.has_port(port)) ports[i].refuse(fmt::format("{} is listed twice", port));
-    service.ports[i] = port;
-  }
   return service;
 }
 
@@ -102,6 +93,27 @@ Address service_address(const std::string& text, bool ipv4) {
   return *address;
 }
 
+std::vector<ServicePort> parse_ports(const TomlValue& list) {
+  const std::vector<TomlValue> values = list.list();
+  if (values.empty() || values.size() > Service::max_ports)
+    list.refuse(fmt::format("must list 1 to {} ports", Service::max_ports));
+  std::vector<ServicePort> ports;
+  for (const TomlValue& value : values) {
+    const ServicePort port = value.is_text() ? value.parse(parse_service_port) : value.integer(1, UINT16_MAX);
+    if (std::ranges::count(ports, port.on_the_wire(), &ServicePort::on_the_wire) != 0)
+      value.refuse(fmt::format("{} is listed twice", port.on_the_wire()));
+    ports.push_back(port);
+  }
+  return ports;
+}
+
+void set_ports(FleetConfig& config, std::span<const ServicePort> ports) {
+  for (const ServicePort port : ports) {
+    if (port.is_tcp()) *std::ranges::find(config.service.ports, 0) = port.number;
+    if (!port.is_tcp()) config.udp_ports.push_back(port);
+  }
+}
+
 FleetConfig parse_config(const TomlValue& document) {
   const TomlTable root = document.table({"service", "network", "sizes"});
   FleetConfig config;
@@ -109,6 +121,7 @@ FleetConfig parse_config(const TomlValue& document) {
   if (const auto section = root.find("service")) {
     const TomlTable service = section->table({"ipv4", "ipv6", "ports", "drain_deadline_s"});
     config.service = parse_service(service);
+    set_ports(config, parse_ports(service.at("ports")));
     if (const auto value = service.find("drain_deadline_s")) {
       config.drain_deadline = std::chrono::seconds(value->integer(1, max_drain_deadline_s));
     }
@@ -145,9 +158,11 @@ std::string format_config(const FleetConfig& config) {
     text += "\n[service]\n";
     if (service.ipv4) text += fmt::format("ipv4 = \"{}\"\n", service.ipv4);
     if (service.ipv6) text += fmt::format("ipv6 = \"{}\"\n", service.ipv6);
-    text += fmt::format("ports = [{}]\ndrain_deadline_s = {}\n",
-                        fmt::join(std::begin(service.ports), std::ranges::find(service.ports, 0), ", "),
-                        config.drain_deadline / 1s);
+    std::vector<std::string> ports;
+    const ServiceSettings settings = settings_in(config).value();
+    for (const ServicePort port : settings.ports)
+      ports.push_back(port.is_tcp() ? to_string(port) : fmt::format("\"{}\"", port));
+    text += fmt::format("ports = [{}]\ndrain_deadline_s = {}\n", fmt::join(ports, ", "), config.drain_deadline / 1s);
   }
   text += fmt::format("\n[network]\nmtu = {}\ncontrollers = {}\nbalancers = {}\n", config.mtu,
                       format_nodes(config.controllers), format_nodes(config.balancers));

@@ -12,6 +12,11 @@
 namespace hover {
 
 [[nodiscard]] FleetConfig load_config(const std::filesystem::path& path);
+// Reads a list such as [443, "443/quic"].
+[[nodiscard]] std::vector<ServicePort> parse_ports(const TomlValue& list);
+// Makes these the ports of the file's service. There may be Service::max_ports.
+void set_ports(FleetConfig& config, std::span<const ServicePort> ports);
+
 [[nodiscard]] FleetConfig parse_config(const TomlValue& document);
 [[nodiscard]] std::string format_config(const FleetConfig& config);
 

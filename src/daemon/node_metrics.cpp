@@ -53,7 +53,7 @@ void describe(Metrics& metrics, const GateStats& stats, const GateCounts& counts
   metrics.gauge("accepting", "Whether it takes new connections.", status.accepting);
   for (const auto& [door, ill] : stats.ailments) {
     Metrics::Labels labels{
-        {"port", std::to_string(door.port)}, {"family", door.ipv6 ? "ipv6" : "ipv4"}, {"reason", to_string(ill)}};
+        {"port", to_string(door.service_port())}, {"family", door.ipv6 ? "ipv6" : "ipv4"}, {"reason", to_string(ill)}};
     if (std::string name = service_name_at(*stats.services, door); !name.empty())
       labels.push_back({"service", std::move(name)});
     metrics.gauge("unserved", "A port and family on which a phone would not be served, and why.", 1, labels);

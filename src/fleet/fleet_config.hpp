@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "fleet/base/service_port.hpp"
 #include "fleet/base/time.hpp"
 #include "fleet/channel/crypto.hpp"
 #include "packet/hash.hpp"
@@ -23,6 +24,7 @@ struct FleetConfig {
 
   // These and the MTU only give the signed set its first settings, and may be missing. Act on in_force().
   Service service;
+  std::vector<ServicePort> udp_ports;  // The service's, plain or QUIC.
   Duration drain_deadline = 10min;
 
   std::vector<Ipv4> controllers;

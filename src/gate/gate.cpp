@@ -106,6 +106,7 @@ void Gate::follow_standing(Instant now) {
     tables_.epoch = standing.version.epoch;
     tables_.counter = standing.changed_at;
     tenancy_.follow(member_.services(), member_.pool());
+    udp_.follow(tenancy_.doors());
     newcomer_.follow(member_);
     if (!newcomer_.is_new()) service_closing_.follow(member_.services(), member_.former_doors());
     tables_.mtu = std::min(member_.mtu(), std::max(host_.device_mtu(), least_device_mtu)) - tunnel_overhead;
@@ -136,7 +137,9 @@ bool Gate::must_keep_id() const {
   return !socket_dump_ended_ || has_connections() || host_.clock_ms() < tables_.answers_until_ms.get();
 }
 
-bool Gate::has_connections() const { return has_sockets_ || drain_.handshakes() != 0 || drain_.may_hold_connections(); }
+bool Gate::has_connections() const {
+  return has_sockets_ || drain_.handshakes() != 0 || drain_.may_hold_connections() || udp_.connections() != 0;
+}
 
 // The tables last as long as the connections do, so a drain keeps its age even if every process and disk is lost.
 // They hold its start, and not its age, which a stall between two readings of the clock would add to.
@@ -223,6 +226,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
   // Or a new door would pass for one that is served.
   if (!health_.watches(tenancy_.doors())) examine(now);
   take_notices(now);
+  udp_.take_changes();
   limit_setter_.hear_bound(poll.bound, now);
   health_.note_behind(poll.doors_behind, poll.doors_left_behind);
   seals_.hear_of(poll.sealing, host_.clock_ms());
@@ -243,7 +247,7 @@ void Gate::answer_poll(const Received& message, const Poll& poll, Instant now) {
         socket_dump_ended_ ? stream_pages(poll, page_after, send) : ClaimPage{.follows = {.position = UINT64_MAX}};
   } else {
     answer.findings = health_.findings(poll.readiness_probes);
-    answer.findings->spared = paced_.spared();
+    answer.findings->spared = paced_.spared() + udp_.connections();
     answer.findings->holds_drain = newcomer_.holds_drain();
     heir_.describe(*answer.findings);
     if (poll.sample_size != 0) answer.findings->sample = sample_clients(poll.sample_size, now);
@@ -296,6 +300,7 @@ void Gate::stand_by(Instant now) {
   caught_up_at_ = now + catch_up_time;
   last_tick_ = now;
   claims_.work(now);
+  udp_.work();
   end_socket_dump(now);
 }
 
@@ -317,6 +322,7 @@ Instant Gate::tick(Instant now) {
   if (now >= examine_at_) examine(now);
   take_notices(now);
   claims_.work(now);
+  udp_.work();
   end_socket_dump(now);
   socket_reader_.tick(elapsed, now);
   claims_.tick(host_.clock_ms(), now);
@@ -335,9 +341,10 @@ Instant Gate::tick(Instant now) {
   for (const Flow& flow : reminders_.take_dropped()) health_.note_dropped(flow);
   watch_replies(now);
   drain_.tick(now >= caught_up_at_ ? member_.close_until(now) : Instant::min(), elapsed, now);
+  udp_.tick(elapsed, drain_.must_close());
   paced_.tick(elapsed, now);
   if (now >= caught_up_at_) service_closing_.tick(elapsed, now);
-  if (claims_.is_busy() || heir_.is_behind()) return now;
+  if (claims_.is_busy() || udp_.is_busy() || heir_.is_behind()) return now;
   if (socket_reader_.is_busy()) return now + closing_tick_interval;
   if (std::ranges::any_of(reply_paths_, &ReplyPath::is_busy)) return now + closing_tick_interval;
   if (list_sender_.is_busy() || heir_.is_busy() || service_closing_.is_closing()) return now + closing_tick_interval;
@@ -373,6 +380,7 @@ void Gate::finish_socket_dump(SocketDump socket_dump, Instant now) {
   drain_.finish_socket_dump(socket_dump);
   paced_.finish_socket_dump(socket_dump);
   service_closing_.finish_socket_dump(socket_dump);
+  std::ranges::copy(udp_.addresses(), std::back_inserter(socket_dump.self_called));  // So that the host keeps them.
   tenancy_.finish_socket_dump(socket_dump, now);
   has_sockets_ = claims_.connections() != 0 || has_any;
   newcomer_.finish_socket_dump(socket_dump);
@@ -381,7 +389,7 @@ void Gate::finish_socket_dump(SocketDump socket_dump, Instant now) {
 }
 
 void Gate::end_socket_dump(Instant now) {
-  if (!is_listed_ || claims_.is_busy()) return;
+  if (!is_listed_ || claims_.is_busy() || udp_.is_busy()) return;
   if (!std::exchange(socket_dump_ended_, now)) call_every_balancer();
   in_socket_dump_ = is_listed_ = false;
   limit_setter_.note_socket_dump();
@@ -446,8 +454,8 @@ GateStatus Gate::status(Instant now) const {
           .listening = health_.listens(),
           .applied = member_.standing().version.counter,
           .drain = member_.has_stored_drain() ? member_.drain_age(now) : DrainAge{},
-          .connections = std::max(claims_.connections(), drain_.may_hold_connections() ? 1U : 0U),
-          .handshakes = drain_.handshakes(),
+          .connections = std::max(claims_.connections() + udp_.connections(), drain_.may_hold_connections() ? 1U : 0U),
+          .handshakes = drain_.handshakes() + (udp_.has_handshakes() ? 1 : 0),
           .opened = stats_.status.opened,
           .life = tables_.life,
           .id = tables_.has_id ? std::optional(tables_.id) : std::nullopt,
@@ -465,7 +473,8 @@ GateStatus Gate::status(Instant now) const {
           .maybe_served = health_.maybe_served(),
           .answered = stats_.status.answered,
           .doors_that_reply = health_.doors_that_reply(),
-          .intake = intake_.intake()};
+          .intake = intake_.intake(),
+          .quic_id_lengths = udp_.id_lengths()};
 }
 
 void Gate::watch_replies(Instant now) {

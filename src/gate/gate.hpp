@@ -24,6 +24,7 @@
 #include "gate/resets/list_sender.hpp"
 #include "gate/resets/turnover.hpp"
 #include "gate/standing.hpp"
+#include "gate/udp/flows.hpp"
 
 namespace hover {
 
@@ -179,6 +180,7 @@ class Gate {
   Seals seals_;
   Claims claims_;
   SocketReader socket_reader_{view_, host_, claims_};
+  UdpFlows udp_{host_, claims_};
   SynAckRetries reminders_;
   Drain drain_;
   PacedClosing paced_;

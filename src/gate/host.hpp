@@ -16,6 +16,8 @@
 
 namespace hover {
 
+class UdpHost;
+
 struct SocketName {
   Address service;
   Flow flow;
@@ -48,6 +50,9 @@ class Host {
   }
 
   [[nodiscard]] virtual GateNotes& notes() { return notes_; }
+
+  // Null if it carries only TCP.
+  [[nodiscard]] virtual UdpHost* udp() { return nullptr; }
 
   // Where the programs count the packets that balancers have marked. Null if they do not.
   [[nodiscard]] virtual Arrivals* arrivals() { return nullptr; }

@@ -135,6 +135,20 @@ Fd make_mapped_value(size_t size, const char* name) {
   return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof(uint32_t), size, 1, &options), "make a BPF map"));
 }
 
+Fd make_mapped_array(size_t value_size, size_t count) {
+  const bpf_map_create_opts options{.sz = offsetof(bpf_map_create_opts, map_extra),
+                                    .map_flags = BPF_F_MMAPABLE | BPF_F_INNER_MAP};
+  return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, "hover_array", sizeof(uint32_t), value_size, count, &options),
+                    "make a BPF map"));
+}
+
+Fd map_in_slot(int slot_fd) {
+  const uint32_t key = 0;
+  uint32_t id = 0;
+  if (bpf_map_lookup_elem(slot_fd, &key, &id) != 0 && errno != ENOENT) fail("find a BPF map");
+  return id != 0 ? Fd(checked(bpf_map_get_fd_by_id(id), "open a BPF map")) : Fd();
+}
+
 void fill_slot(int slot_fd, const Fd& map) { map ? put_in_slot(slot_fd, 0, map) : clear_slot(slot_fd, 0); }
 
 BpfObject::BpfObject(std::string_view elf) : object_(open_quietly(elf), bpf_object__close) {

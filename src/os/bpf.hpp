@@ -57,8 +57,12 @@ void leave_with_program(int program_fd, const char* name, ByteView bytes);
 
 // A new array of one zeroed value, which can be mapped.
 [[nodiscard]] Fd make_mapped_value(size_t size, const char* name = "hover_value");
+// The same with `count` values. Any two with values of one size fit the same slot.
+[[nodiscard]] Fd make_mapped_array(size_t value_size, size_t count);
 // Puts a map into the only slot of an array of maps, or empties that. It waits until no program uses the old one.
 void fill_slot(int slot_fd, const Fd& map);
+// None if the slot is empty. Otherwise it takes CAP_SYS_ADMIN.
+[[nodiscard]] Fd map_in_slot(int slot_fd);
 
 struct MapShape;
 

@@ -96,6 +96,8 @@ bool TomlValue::boolean() const {
   return *value;
 }
 
+bool TomlValue::is_text() const { return place_->node->is_string(); }
+
 std::int64_t TomlValue::integer(std::int64_t least, std::int64_t most) const {
   const auto value = place_->node->value_exact<std::int64_t>();
   if (!value || *value < least || *value > most) {

@@ -21,6 +21,7 @@ class TomlTable;
 // throws an Error that begins "FILE:LINE: KEY: ". A value keeps its document alive.
 class TomlValue {
  public:
+  [[nodiscard]] bool is_text() const;
   [[nodiscard]] bool boolean() const;
   [[nodiscard]] std::int64_t integer(std::int64_t least, std::int64_t most) const;
   // Takes an integer too.

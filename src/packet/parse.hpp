@@ -25,6 +25,7 @@ enum class PacketKind : uint8_t {
   too_big,   // ICMP about a TCP segment. Addresses and ports read as if the far end had sent it; `seq` is the quoted
              // one.
   fragment,  // Part of an IP packet. Only the addresses, `length` and `transport_at` are set.
+  datagram,  // UDP, which only parse_udp() reads.
 };
 
 // What the headers say. Offsets count from the start of the IP header.
@@ -131,18 +132,19 @@ HOVER_INLINE Drop parse_tcp(const uint8_t* header, const uint8_t* end, Packet& p
 }
 
 // An ICMP error quotes the IP header and at least eight bytes of TCP: the ports and the sequence number.
-HOVER_INLINE Drop parse_too_big(const uint8_t* icmp, const uint8_t* end, Packet& packet) {
+HOVER_INLINE Drop parse_too_big(const uint8_t* icmp, const uint8_t* end, Packet& packet,
+                                uint8_t about = protocol::tcp) {
   const uint8_t* quoted = icmp + 8;
   if (quoted + 20 > end) return Drop::truncated;
   uint32_t quoted_header_size = 40;
   Address sender;
   if (packet.destination.is_ipv4()) {
-    if (icmp[0] != 3 || icmp[1] != 4 || quoted[9] != protocol::tcp) return Drop::not_tcp;
+    if (icmp[0] != 3 || icmp[1] != 4 || quoted[9] != about) return Drop::not_tcp;
     quoted_header_size = (quoted[0] & 0x0f) * 4;
     sender = Address::from_ipv4(quoted + 12);
     packet.source = Address::from_ipv4(quoted + 16);
   } else {
-    if (icmp[0] != 2 || quoted[6] != protocol::tcp) return Drop::not_tcp;
+    if (icmp[0] != 2 || quoted[6] != about) return Drop::not_tcp;
     if (quoted + 40 > end) return Drop::truncated;
     sender = Address::from_ipv6(quoted + 8);
     packet.source = Address::from_ipv6(quoted + 24);

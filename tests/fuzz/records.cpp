@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     Requests store;
     store.add({1}, 3);
     store.ask({service_key(default_name).row({.exists = {true, store.date()}}),
-               listener_key(default_name, Protocol::tcp, 443).row({.state = {Listening::open, store.date()}}),
+               listener_key(default_name, 443).row({.state = {Listening::open, store.date()}}),
                pool_key(default_name, "canary").row({{true, store.date()}})});
     return store;
   }();

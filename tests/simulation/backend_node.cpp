@@ -33,6 +33,7 @@ std::vector<Process*> BackendNode::parts() {
 void BackendNode::boot() {
   if (world.plan.sabotage == Sabotage::forgetful_boot) forget({});
   boot_ = world.dice.next();
+  booted_at_ = world.time.now();
   clock = node_ != this ? node_->clock : Clock(world.time, world.dice);
   host_ = std::make_shared<GatedHost>(world, address(), clock);
   start(Disk::kept);

@@ -32,6 +32,7 @@ class BackendNode : public Process {
   [[nodiscard]] ServerKernel* kernel() { return host_ ? &host_->kernel() : nullptr; }
 
   bool data_port_blocked = false;
+  [[nodiscard]] bool has_been_on_since(Instant time) const { return host_ && booted_at_ <= time; }
 
  private:
   struct Files {
@@ -59,6 +60,7 @@ class BackendNode : public Process {
   std::vector<BackendNode*> endpoints_;
   std::map<BackendId, BackendNode*> doors_;  // The host's programs hold these.
   std::shared_ptr<GatedHost> host_;
+  Instant booted_at_;
   uint64_t boot_ = 0;
   Version newest_;  // That it has acted on, since it last lost its disk.
   Files disk_;

@@ -64,6 +64,11 @@ void Fleet::survey() {
       return is_in_touch(balancer) && world_.network.joins(balancer.address(), node.address());
     };
     const bool accepts = node.keeps_up() && node.kernel()->listener == Listener::ready;
+    const auto reaches = [&](const BalancerNode& balancer) {
+      return !balancer.is_up() || (balancer.keeps_up() && world_.network.joins(balancer.address(), node.address()));
+    };
+    survey.reached.at(number).observe(
+        world_.network.is_fair() && !node.data_port_blocked && std::ranges::all_of(balancers, reaches), now);
     survey.keeps_up.at(number).observe(node.keeps_up(), now);
     survey.in_touch.at(number).observe(is_in_touch(node), now);
     survey.served.at(number).observe(steady && accepts && has_fair_way(node, by_any_way), now);

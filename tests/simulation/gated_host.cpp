@@ -1,5 +1,6 @@
 #include "simulation/gated_host.hpp"
 
+#include "simulation/udp_calls.hpp"
 #include "support/knocks.hpp"
 
 namespace hover::sim {
@@ -17,6 +18,7 @@ GatedHost::GatedHost(World& world, Ipv4 address, const Clock& clock)
 }
 
 void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
+  if (names_udp(&datagram.at(label_size))) return receive_udp(source, datagram);
   const Incoming in{std::span(datagram).subspan(label_size)};
   reply_ways().hear(source, clock_ms());
   if (is_reply_probe(in)) return reply_ways().note_return(in.seq);
@@ -51,6 +53,27 @@ void GatedHost::receive(Ipv4 source, const Bytes& datagram) {
   world_.time.after(5us, [host = weak_from_this(), source, copy = std::move(admission.copy)] {
     if (const auto up = host.lock()) up->receive(source, copy);
   });
+}
+
+void GatedHost::receive_udp(Ipv4 source, Bytes datagram) {
+  Label label;
+  const GateTables& tables = *gate_.tables;
+  if (!tables.balancers.contains(source) || read_label(datagram.data(), &datagram.back(), label) != Drop::none) return;
+  const ByteView packet = std::span(datagram).subspan(label_size);
+  const uint32_t now_s = clock_ms() / 1000;
+  const bool is_open = clock_ms() < tables.answers_until_ms.get();
+  if (udp_.admit(tables.key, packet, UdpOffer::unpack(label.attempt).least, is_open, now_s)) {
+    Bytes reply = world_.udp->serve(address_, packet);
+    if (reply.empty()) return;
+    udp_.note_reply(tables.key, reply, now_s);
+    return world_.network.send(address_, router_address, Port::data, std::move(reply));
+  }
+  world_.time.trace("{} refuses a datagram, at offer {}", address_, label.attempt);
+  if (label.evidence == Evidence::lookup) return;
+  ++world_.tally["datagrams bounced"];
+  label.leg = Leg::bounce;
+  write_label(datagram.data(), label, packet[0] >> 4 == 4);
+  world_.network.send(address_, source, Port::data, std::move(datagram));
 }
 
 SocketView GatedHost::socket(const Address& /*service*/, const Flow& flow) {

@@ -6,6 +6,7 @@
 #include "simulation/splices.hpp"
 #include "support/gate_programs.hpp"
 #include "support/prompt_host.hpp"
+#include "support/udp_programs.hpp"
 
 namespace hover::sim {
 
@@ -24,6 +25,8 @@ class GatedHost : public PromptHost, public std::enable_shared_from_this<GatedHo
   [[nodiscard]] bool count_arrival(Ipv4 source, const Bytes& datagram);
   [[nodiscard]] Arrivals* arrivals() override { return arrivals_.get(); }
 
+  [[nodiscard]] UdpHost* udp() override { return world_.plan.has_udp ? &udp_ : nullptr; }
+
   [[nodiscard]] GateView tables() const { return gate_; }
   [[nodiscard]] ServerKernel& kernel() { return kernel_; }
 
@@ -40,6 +43,7 @@ class GatedHost : public PromptHost, public std::enable_shared_from_this<GatedHo
   }
 
  private:
+  void receive_udp(Ipv4 source, Bytes datagram);
   [[nodiscard]] bool passes_by_gate(const Incoming& in);
   void act(Ipv4 source, Admission& admission, const Splice* splice);
   [[nodiscard]] bool passes_firewall(const Incoming& in);
@@ -58,6 +62,7 @@ class GatedHost : public PromptHost, public std::enable_shared_from_this<GatedHo
   std::vector<Notice> notices_;
   Splices splices_{gate_};
   Firewall firewall_;
+  testing::UdpPrograms udp_{64};
   ServerKernel kernel_;
   uint64_t replies_ = 0;
 };

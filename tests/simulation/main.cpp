@@ -133,6 +133,7 @@ int run_command_line(int argc, char** argv) {
   app.add_flag("--services", campaign.settings.services, "Run two services, with pools, lists, caps and blocks");
   app.add_flag("--endpoints", campaign.settings.endpoints, "Make most backends endpoints on the others' hosts");
   app.add_flag("--moves", campaign.settings.moves, "Let servers move their sockets");
+  app.add_flag("--udp", campaign.settings.udp, "Add clients of QUIC and of plain UDP");
   app.add_flag("--deaths", campaign.settings.deaths, "End many boots, by crashes and forced removals");
   app.add_flag("--partition", campaign.settings.partition, "Hold one set of random cuts, and time the phones' waits");
   app.add_flag("--sick-paths", campaign.settings.sick_paths, "Hold a random mix of partial losses, and time the waits");

@@ -31,8 +31,9 @@ struct Settings {
   bool sick_paths = false;  // The same, with links that lose only some packets.
   bool services = false;    // Two services share two pools, with lists, caps, zones and blocks.
   bool endpoints = false;
-  bool moves = false;   // Servers move sockets with TCP_REPAIR.
-  bool deaths = false;  // Hosts always crash, and are often removed by force.
+  bool moves = false;       // Servers move sockets with TCP_REPAIR.
+  bool deaths = false;      // Hosts always crash, and are often removed by force.
+  bool udp = false;         // Clients of QUIC and of plain UDP call too.
   bool trace = false;
 };
 
@@ -71,6 +72,10 @@ inline constexpr Ipv4 store_address = host(2);
 
 inline constexpr uint16_t first_port = 5222;
 inline constexpr uint16_t second_port = 443;  // The operator adds and removes it.
+
+// With --udp.
+inline constexpr uint16_t quic_port = 443;
+inline constexpr uint16_t plain_udp_port = first_port;
 
 // With --services.
 inline constexpr size_t default_service = 0;
@@ -129,6 +134,7 @@ struct Plan {
   bool is_mid_upgrade;  // The fleet starts at the last release's level, and the operator finishes the upgrade.
   bool balances;        // By connections, so that weights keep changing and gates pass SYNs on.
   bool loses_store;     // At the end, the store goes back to an old or empty disk.
+  bool has_udp;
 
  private:
   void draw_services(Dice& dice);

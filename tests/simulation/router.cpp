@@ -2,6 +2,8 @@
 
 #include "packet/checksum.hpp"
 #include "packet/tcp/reply_probe.hpp"
+#include "packet/udp/datagram.hpp"
+#include "simulation/udp_calls.hpp"
 
 namespace hover::sim {
 namespace {
@@ -50,6 +52,8 @@ void Router::receive(Port port, Ipv4 source, Bytes& bytes) {
     }
     return send(Port::control, channel_.take_outgoing());
   }
+  if (names_udp(bytes.data()))
+    return cross_internet(0, [this, packet = std::move(bytes)] { world.udp->take_reply(packet); });
   const Incoming reply(bytes);
   if (is_reply_probe(reply)) return spread(reply.inbound_flow(), std::move(bytes));
   const uint16_t client_port = reply.destination_port;
@@ -78,7 +82,12 @@ void Router::carry_in(const Segment& segment) {
   }
 }
 
+void Router::carry_datagram(const Flow& flow, Bytes packet) {
+  cross_internet(flow.client_port, [this, flow, packet = std::move(packet)] { spread(flow, packet); });
+}
+
 void Router::forge(uint8_t flags) {
+  if (world.udp != nullptr) world.udp->forge();
   Dice& dice = world.dice;
   Segment fake{.source = *parse_address("203.0.113.9"),
                .destination = world.plan.fleet.service.ipv4,

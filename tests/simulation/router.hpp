@@ -16,6 +16,8 @@ class Router : public Process {
   // Sends a fake SYN, ACK or RST.
   void forge(uint8_t flags);
 
+  void carry_datagram(const Flow& flow, Bytes packet);
+
   [[nodiscard]] std::deque<Client>& clients() { return clients_; }
   [[nodiscard]] std::vector<Ipv4> members() const;
   // None if no balancer is ready.

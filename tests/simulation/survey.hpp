@@ -27,6 +27,8 @@ struct Survey {
   Streaks served;
   // The same by direct links alone, with its kernel running but perhaps not its gate, and the balancers in touch.
   Streaks carried;
+  // No packet is being lost at random, and every balancer that runs keeps up and has a direct link with a backend.
+  Streaks reached;
   // A gate runs, with time for its work.
   Streaks keeps_up;
 };

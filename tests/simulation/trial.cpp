@@ -4,6 +4,7 @@
 #include "simulation/faults.hpp"
 #include "simulation/partition.hpp"
 #include "simulation/sick_paths.hpp"
+#include "simulation/udp_calls.hpp"
 
 namespace hover::sim {
 namespace {
@@ -22,6 +23,7 @@ class Trial {
     for (Client& client : fleet_.router.clients())
       world_.time.after(world_.dice.spell(2s), [&client] { client.dial(); });
     for (const ControllerNode& node : fleet_.controllers) old_disks_.push_back(node.disk.file);
+    if (world_.plan.has_udp) (world_.udp = &udp_)->start();
     if (world_.plan.partition) {
       world_.time.run_for(5s);
       run_partition(world_, fleet_);
@@ -44,6 +46,8 @@ class Trial {
       staff_.clear_the_way();
       await_rest();
     }
+    udp_.begin_final_check();
+    await(30s, [&] { return udp_.find_unanswered(); });
     hear_every_client();
     await_overdue_drains();
     // A backend that was full keeps its low weight until the next weights by load are in force.
@@ -130,6 +134,7 @@ class Trial {
   Fleet fleet_;
   Operator staff_;
   Faults faults_;
+  UdpCalls udp_{world_, fleet_};
   std::vector<Bytes> old_disks_;
 };
 

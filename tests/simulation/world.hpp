@@ -7,6 +7,8 @@
 
 namespace hover::sim {
 
+class UdpCalls;
+
 // What everything in one trial shares.
 struct World {
   World(uint64_t seed, const Settings& settings) : dice(seed, 0), plan(settings, dice), time(settings.trace) {}
@@ -26,6 +28,7 @@ struct World {
   Instant gates_answer_from;
   Survey survey;
   Tally tally;
+  UdpCalls* udp = nullptr;  // With --udp.
   ChangeChecker changes{time, plan, survey};
   ServiceChecker services{time, plan, survey, changes};
   CallChecker calls{time, plan, survey, changes, services, tally};

@@ -212,8 +212,8 @@ class Histories {
     if (edit.ipv6) note(Field::ipv6, 0, edit.ipv6->tail);
     if (edit.mtu) note(Field::mtu, 0, edit.mtu);
     if (edit.drain_deadline_s) note(Field::deadline, 0, edit.drain_deadline_s);
-    for (const uint16_t port : edit.add_ports) note(Field::port, port, 1);
-    for (const uint16_t port : edit.remove_ports) note(Field::port, port, 0);
+    for (const ServicePort port : edit.add_ports) note(Field::port, port.number, 1);
+    for (const ServicePort port : edit.remove_ports) note(Field::port, port.number, 0);
   }
 
   // What docs/api.md says that each request counts for.

@@ -24,7 +24,7 @@ struct SlowClocks : Edits {
     found();
   }
   void list(Op op) { ask({.op = op, .prefixes = {Prefix::of(*parse_address("198.51.100.1"))}}); }
-  void serve(std::vector<uint16_t> ports, const char* address) {
+  void serve(std::vector<ServicePort> ports, const char* address) {
     const ServiceEdit media{.name = "media", .ipv4 = parse_address(address), .ports = std::move(ports)};
     commit([](Draft& draft) { draft.seed({.ipv4 = *parse_address("192.0.2.10"), .ports = {443}}); });
     const Effect effect = ask({.op = Op::add_service, .force = true, .services = {{media}}});

@@ -50,7 +50,8 @@ void TrafficMeter::follow(const SharedSet& set, const FleetConfig& config) {
     by_service_[service.name] = totals[service.name];
     for (const Address& address : {service.ipv4, service.ipv6}) {
       for (const ServiceListener& listener : service.listeners)
-        names_[{address.head, address.tail, listener.port}] = &service.name;
+        names_[{address.head, address.tail, listener.port, listener.service_port().on_the_wire().protocol}] =
+            &service.name;
     }
   }
 }
@@ -65,7 +66,8 @@ void TrafficMeter::add(const Sample& sample) {
 
 const std::string& TrafficMeter::service_of(const Glimpse& packet) const {
   static const std::string none;
-  const auto found = names_.find({packet.destination.head, packet.destination.tail, packet.destination_port});
+  const auto found =
+      names_.find({packet.destination.head, packet.destination.tail, packet.destination_port, packet.protocol});
   return found != names_.end() ? *found->second : none;
 }
 

@@ -44,7 +44,7 @@ class TrafficMeter {
   Sampler& sampler_;
   SharedSet set_;
   SharedServices services_;
-  absl::flat_hash_map<std::tuple<uint64_t, uint64_t, uint16_t>, const std::string*> names_;  // By address and port.
+  absl::flat_hash_map<std::tuple<uint64_t, uint64_t, uint16_t, Protocol>, const std::string*> names_;  // By socket.
   std::deque<Sample> recent_;
   std::map<std::string, Volume> by_service_;
   std::map<Ipv4, Volume> by_backend_;

@@ -5,6 +5,7 @@
 #include "bpf/balancer/layout.hpp"
 #include "bpf/balancer/observe.hpp"
 #include "bpf/balancer/screen.hpp"
+#include "bpf/balancer/udp.hpp"
 #include "bpf/balancer/usual_packet.hpp"
 #include "bpf/balancer/way_out.hpp"
 #include "bpf/balancer/whole_checksum.hpp"
@@ -12,6 +13,7 @@
 #include "bpf/unusual_timestamp.hpp"
 #include "packet/balancer/decide.hpp"
 #include "packet/balancer/ecn.hpp"
+#include "packet/balancer/udp/unwanted.hpp"
 
 extern "C" {
 
@@ -148,18 +150,20 @@ struct Job {
 
 // A sender that leaves the checksum to its card writes only the pseudo-header's sum there. A virtual link delivers the
 // packet so, with a note that XDP would lose. One finished checksum in 65,536 looks the same.
-HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t length, bool ipv4) {
+HOVER_INLINE bool may_be_unfinished(const Job& job, uint32_t tcp_at, uint32_t length, bool ipv4,
+                                    uint8_t transport = protocol::tcp) {
   if (constants.virtual_link == 0) return false;
   const uint8_t* ip = job.packet();
   const uint8_t* tcp = ip + bounded(tcp_at, 256);
-  if (tcp + 18 > job.frame.end || ip + 40 > job.frame.end) return true;
+  const uint32_t sum_at = transport == protocol::tcp ? 16 : udp_checksum_at;
+  if (tcp + sum_at + 2 > job.frame.end || ip + 40 > job.frame.end) return true;
   // The sum is the same in either byte order.
-  uint64_t sum = __builtin_bswap32(protocol::tcp + length - tcp_at);
+  uint64_t sum = __builtin_bswap32(transport + length - tcp_at);
   const auto add = [&](int from, int to) __attribute__((always_inline)) {
     for (int at = from; at < to; at += 4) sum += load<uint32_t>(ip + at);
   };
   ipv4 ? add(12, 20) : add(8, 40);
-  return load<uint16_t>(tcp + 16) == fold((sum >> 16) + (sum & 0xffff));
+  return load<uint16_t>(tcp + sum_at) == fold((sum >> 16) + (sum & 0xffff));
 }
 
 HOVER_INLINE bool is_too_large(const Job& job, uint64_t length) {
@@ -209,6 +213,12 @@ HOVER_INLINE int send_back(const Job& job, const Verdict& verdict, FlowHash hash
   return leave_by(job.context, way.outlet());
 }
 
+extern "C" [[gnu::noinline]] int hover_may_be_wanted(xdp_md* context) {
+  auto* tables = only_value<Tables>(&tables_map);
+  const Frame frame(context);
+  return tables != nullptr && unwanted_credit(tables->udp, frame.begin + ethernet_size, frame.end).left() != 0 ? 1 : 0;
+}
+
 HOVER_INLINE int shed_or_send(const Job& job, const Arrival& arrival, const Verdict& verdict) {
   const Packet& packet = arrival.packet;
   if (packet.opens() && !arrival.bounced &&
@@ -220,7 +230,9 @@ HOVER_INLINE int shed_or_send(const Job& job, const Arrival& arrival, const Verd
 HOVER_INLINE int act(const Job& job, const Arrival& arrival, const Label& label, const Verdict& verdict) {
   const Tables& tables = job.tables;
   if (verdict.reason != Drop::none) [[unlikely]] {
-    const bool for_the_host = job.packet_at == ethernet_size && !tables.serves(arrival.packet.destination);
+    const bool for_the_host =
+        job.packet_at == ethernet_size && (!tables.serves(arrival.packet.destination) ||
+                                           (verdict.reason == Drop::not_tcp && hover_may_be_wanted(job.context) != 0));
     return for_the_host ? XDP_PASS : job.drop(verdict.reason);
   }
   const Packet& packet = arrival.packet;
@@ -471,6 +483,36 @@ HOVER_INLINE int balance_frame(Job job) {
 }  // namespace
 }  // namespace hover
 
+extern "C" [[gnu::noinline]] int hover_has_other_choice(UdpCaseWords* words, uint32_t door, uint32_t pool, uint64_t slots) {
+  using namespace hover;
+  const auto* tables = only_value<Tables>(&tables_map);
+  if (words == nullptr || tables == nullptr) return 0;
+  const UdpCase& one = *reinterpret_cast<UdpCase*>(words->words);
+  return has_other_choice(*tables, one.arrival.hash, {{door, pool}, Stretch::unpack(slots)}, one.placed) ? 1 : 0;
+}
+
+#define HOVER_UDP_STEP(name, body)                                                                          \
+  extern "C" [[gnu::noinline]] int name(xdp_md* context, UdpCaseWords* words) {                             \
+    using namespace hover;                                                                                  \
+    asm volatile("" : "+r"(context)); /* Or an unused argument is left out. */                              \
+    auto* tables = only_value<Tables>(&tables_map);                                                         \
+    auto* pulse = only_value<Pulse>(&pulse_map);                                                            \
+    auto* counts = only_value<XdpCounts>(&counts_map);                                                      \
+    if (words == nullptr || tables == nullptr || pulse == nullptr || counts == nullptr) return XDP_ABORTED; \
+    UdpCase& one = *reinterpret_cast<UdpCase*>(words->words);                                               \
+    [[maybe_unused]] const Job job{context, *tables, *pulse, *counts, Frame(context), one.packet_at};       \
+    return body;                                                                                            \
+  }
+
+HOVER_UDP_STEP(hover_read_udp, read_udp(job, one))
+HOVER_UDP_STEP(hover_follow_udp, follow_udp(job, XdpView{tables}, one))
+HOVER_UDP_STEP(hover_seek_claimed_id, seek_claimed_id(job.frame, XdpView{tables}, one))
+HOVER_UDP_STEP(hover_direct_udp, direct_udp(XdpView{tables}, one))
+HOVER_UDP_STEP(hover_choose_for_udp, (copy_verdict(place_syn(*tables, one.arrival), one.placed), go_on))
+HOVER_UDP_STEP(hover_retrace_udp, retrace_udp(XdpView{tables}, one))
+HOVER_UDP_STEP(hover_place_udp, place_udp(XdpView{tables}, one))
+HOVER_UDP_STEP(hover_send_udp, send_udp(job, one))
+
 // Global, so that the verifier checks it apart from the packets' path. Returns the outlet, or `unusual`.
 extern "C" [[gnu::noinline]] int hover_repeat(xdp_md* context) {
   using namespace hover;
@@ -499,6 +541,7 @@ extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
   ++counts->frames;
   if (const int action = balance_usual_frame({context, *tables, *pulse, *counts}); action != unusual) return action;
   const int tag = hover_take_tag(context);
-  const int action = balance_frame({context, *tables, *pulse, *counts});
+  int action = tables->udp.has_ports.get() ? balance_udp_frame(Job{context, *tables, *pulse, *counts}) : not_udp;
+  if (action == not_udp) action = balance_frame({context, *tables, *pulse, *counts});
   return action != XDP_PASS || tag == no_tag || add_tag(context, tag) ? action : XDP_ABORTED;
 }

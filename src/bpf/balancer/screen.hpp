@@ -5,14 +5,6 @@
 #include "packet/balancer/floods/screen.hpp"
 #include "packet/balancer/tables.hpp"
 
-// A slot for a map of one value. The process makes such a map only when it has something to put there.
-struct ReplaceableValue {
-  int (*type)[BPF_MAP_TYPE_ARRAY_OF_MAPS];
-  int (*key_size)[sizeof(uint32_t)];
-  int (*value_size)[sizeof(uint32_t)];
-  int (*max_entries)[1];
-};
-
 // NOLINTBEGIN(misc-definitions-in-headers)
 extern "C" {
 [[gnu::section(".maps")]] ReplaceableValue ranges_map;

@@ -62,6 +62,10 @@ HOVER_PROGRAM(hover_gate_look) {
   SocketQuestion question;
   const GateTables* tables = find_gate().tables;
   if (tables == nullptr || !read_bytes(buffer, at, &question, sizeof question)) return TC_ACT_SHOT;
+  if (question.is_udp) {
+    if (has_udp_socket(buffer, question.service, question.flow)) question.socket.listener = Listener::ready;
+    return overwrite(buffer, at, &question, sizeof question) ? TC_ACT_OK : TC_ACT_SHOT;
+  }
   const FlowHash hash = hash_flow(tables->key, question.flow);
   if (bpf_sock* socket = find_socket(buffer, question.service, question.flow)) {
     view_socket(buffer, question.service, question.flow, socket, question.socket);

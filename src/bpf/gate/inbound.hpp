@@ -7,6 +7,7 @@
 #include "bpf/gate/own_calls/own_calls.hpp"
 #include "bpf/gate/services.hpp"
 #include "bpf/gate/tcp/routine.hpp"
+#include "bpf/gate/udp/inbound.hpp"
 #include "packet/tcp/socket_knock.hpp"
 
 namespace hover {
@@ -301,7 +302,8 @@ HOVER_INLINE int take_tunnelled(__sk_buff* buffer, const GateView& gate, const L
   work.in.evidence = label.evidence;
   work.in.is_later_round = label.is_later_round();
   work.in.lacks_room = gate.tables->lacks_room_for(label);
-  if (const Drop fault = read_inbound(buffer, work); fault != Drop::none) return drop(fault);
+  if (const Drop fault = read_inbound(buffer, work); fault != Drop::none)
+    return fault == Drop::not_tcp ? take_udp(buffer, work) : drop(fault);
 
   const Packet& packet = work.in.packet;
   bpf_sock* socket =

@@ -63,6 +63,7 @@ struct SocketQuestion {
   SocketView socket;
   QueueView queue;
   uint32_t bound_device = 0;
+  bool is_udp = false;  // Then only `socket.listener` is answered.
 };
 
 }  // namespace hover

@@ -7,6 +7,7 @@
 #include "bpf/gate/reply.hpp"
 #include "bpf/gate/services.hpp"
 #include "bpf/gate/tcp/routine.hpp"
+#include "bpf/gate/udp/outbound.hpp"
 #include "packet/gate/paths/too_big.hpp"
 
 namespace hover {
@@ -171,6 +172,15 @@ HOVER_STEP(refuse_as_too_big) {
   return replace_own_segment(buffer, work.in.packet, error) ? send_inward(buffer) : TC_ACT_SHOT;
 }
 
+HOVER_INLINE int send_udp_reply(__sk_buff* buffer, const GateTables& tables, Work& work, Origin origin) {
+  if (origin != Origin::process && buffer->ingress_ifindex != 0) return send_bare(buffer, work, origin);  // In transit.
+  show_udp_reply(buffer, work);
+  const int action = send_either_way(buffer, tables, work, origin);
+  if (action >= 0) return action;
+  work.room = -action;
+  return work.in.packet.payload_at != 0 ? refuse_as_too_big(buffer, work) : lost;
+}
+
 HOVER_INLINE int answer_host(__sk_buff* buffer, Work& work) {
   if (put_next_segment(buffer, work) != TC_ACT_OK) return lost;
   vouch_for_checksum(buffer);
@@ -215,6 +225,8 @@ HOVER_INLINE int pass_out(__sk_buff* buffer, const GateTables& tables, Work& wor
   const bool is_foreign =
       origin == Origin::detour && !is_held(tables.service, address_at(buffer, ethernet_size, End::source));
   auto fault = static_cast<Drop>(parse_plain(buffer, work));
+  if ((fault == Drop::not_tcp || packet.kind == PacketKind::fragment) && read_udp_reply(buffer, work) == 1)
+    return is_foreign ? lost : send_udp_reply(buffer, tables, work, origin);
   if (fault == Drop::none && packet.kind == PacketKind::fragment)
     fault = static_cast<Drop>(parse_fragment(buffer, work));
   if (fault != Drop::none) return is_foreign ? lost : lose(fault);
@@ -251,11 +263,14 @@ HOVER_INLINE int guard_exit(__sk_buff* buffer, uint32_t at) {
     return action == TC_ACT_OK ? go_on_in_place(buffer, at) : lost;
   const GateTables* tables = find_tables();
   if (tables == nullptr) return not_ours;
-  if (is_held(tables->service, address_at(buffer, at, End::source))) {
+  const int readdressing =
+      is_held(tables->service, address_at(buffer, at, End::source)) ? readdressed : readdress_udp(buffer, at);
+  if (readdressing == readdressed) {
     if (at == 0 && !add_link_header(buffer)) return lost;
     const int action = let_out(buffer, *tables, Origin::in_place);
     return action == stays ? go_on_in_place(buffer, at) : action;
   }
+  if (readdressing != not_ours) return readdressing;
   if (!is_held(tables->service, address_at(buffer, at, End::destination))) return not_ours;
   return at_desk(lost,
                  [&](Work& work) __attribute__((always_inline)) { return route_own_call(buffer, at, *tables, work); });

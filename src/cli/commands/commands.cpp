@@ -29,6 +29,28 @@ CLI::Validator whole_number(uint64_t least, uint64_t most) {
   return {check, fmt::format("{}..{}", least, most)};
 }
 
+CLI::Option* add_ports_option(CLI::App& command, const char* names, const char* meaning,
+                              const std::function<void(std::vector<ServicePort>)>& take) {
+  const auto check = [](std::string& text) -> std::string {
+    if (text.find('/') == std::string::npos) return whole_number(1, UINT16_MAX)(text);
+    try {
+      std::ignore = parse_service_port(text);
+      return {};
+    } catch (const Error& error) {
+      return fmt::format("\"{:.64}\": {}", text, error.what());
+    }
+  };
+  const auto fill = [take](const std::vector<std::string>& texts) {
+    std::vector<ServicePort> ports(texts.size());
+    std::ranges::transform(texts, ports.begin(), parse_service_port);
+    take(std::move(ports));
+  };
+  return command.add_option_function<std::vector<std::string>>(names, fill, meaning)
+      ->delimiter(',')
+      ->type_name("PORT[/tcp|/udp|/quic]")
+      ->check(CLI::Validator(check, ""));
+}
+
 std::vector<Ipv4> node_addresses(std::string_view option, const std::vector<std::string>& values) {
   std::vector<Ipv4> addresses;
   try {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "fleet/base/error.hpp"
+#include "fleet/base/service_port.hpp"
 #include "packet/address.hpp"
 
 namespace hover {
@@ -26,6 +27,10 @@ void add_config_option(CLI::App& command, std::string& path);
 
 // A decimal number in this range. CLI11 alone would read 010 as 8, and -1 as a large number.
 [[nodiscard]] CLI::Validator whole_number(uint64_t least, uint64_t most);
+
+// Adds an option whose values are comma-separated ports, such as 443,443/quic.
+CLI::Option* add_ports_option(CLI::App& command, const char* names, const char* meaning,
+                              const std::function<void(std::vector<ServicePort>)>& take);
 
 // The nodes that an option's values name. Each value may be a comma-separated list.
 [[nodiscard]] std::vector<Ipv4> node_addresses(std::string_view option, const std::vector<std::string>& values);

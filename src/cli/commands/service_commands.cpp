@@ -7,6 +7,7 @@
 #include "cli/backend_wait.hpp"
 #include "cli/views/service_views.hpp"
 #include "cli/views/views.hpp"
+#include "daemon/controller/api/api_fields.hpp"
 #include "fleet/set/service_settings.hpp"
 
 namespace hover {
@@ -31,18 +32,10 @@ struct ServiceCommand {
 };
 
 void add_ports(const ServiceCommand& command, const char* meaning) {
-  const auto fill = [asked = command.request](const std::vector<unsigned>& ports) {
-    (*asked)["ports"] = json::value_from(ports);
+  const auto fill = [asked = command.request](const std::vector<ServicePort>& ports) {
+    (*asked)["ports"] = ports_json(ports);
   };
-  const auto as_tcp = [](std::string& port) {
-    if (port.ends_with("/tcp")) port.resize(port.rfind('/'));
-    return port.find('/') == std::string::npos ? "" : "only TCP is carried, so give ports such as 443 or 443/tcp";
-  };
-  command.app.add_option_function<std::vector<unsigned>>("--ports,--port", fill, meaning)
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->transform(whole_number(1, UINT16_MAX))
-      ->transform(CLI::Validator(as_tcp, ""));
+  add_ports_option(command.app, "--ports,--port", meaning, fill)->allow_extra_args(false);
 }
 
 void wait_until_gone(ApiClient& api, const json::value& name) {
@@ -93,7 +86,7 @@ void add_service_commands(CLI::App& app) {
       add_change(service, "add", "add_service", "Add or change a service, or cancel its removal");
   add.add_text("--ipv4", "ipv4", "The IPv4 address that clients call")->type_name("ADDRESS|none");
   add.add_text("--ipv6", "ipv6", "The IPv6 address that clients call")->type_name("ADDRESS|none");
-  add_ports(add, "All its TCP ports, comma-separated");
+  add_ports(add, "All its ports, such as 443,443/quic,53/udp");
   add.add_text("--pool", "pool", "The pool that gets its new connections")->type_name("POOL");
   add.add_flag("--force", "force", "Even if it breaks connections, or the pool is empty");
 

@@ -1,5 +1,6 @@
 #include "cli/api_command.hpp"
 #include "cli/views/views.hpp"
+#include "daemon/controller/api/api_fields.hpp"
 #include "fleet/set/policy.hpp"
 #include "fleet/set/service_settings.hpp"
 
@@ -26,10 +27,8 @@ void add_settings_command(CLI::App& app) {
     command.add_option_function<std::string>(option, fill, meaning)->type_name("ADDRESS|none");
   };
   const auto ports = [&](const char* option, const char* field, const char* meaning) {
-    const auto fill = [=](const std::vector<unsigned>& list) { (*request)[field] = json::value_from(list); };
-    command.add_option_function<std::vector<unsigned>>(option, fill, meaning)
-        ->delimiter(',')
-        ->transform(whole_number(1, UINT16_MAX));
+    add_ports_option(command, option, meaning,
+                     [=](const std::vector<ServicePort>& list) { (*request)[field] = ports_json(list); });
   };
   const auto number = [&](const char* option, const char* field, const char* meaning) {
     return command.add_option_function<unsigned>(option, [=](unsigned value) { (*request)[field] = value; }, meaning);
@@ -37,7 +36,7 @@ void add_settings_command(CLI::App& app) {
   const auto flag = [&](const char* option, const char* field, const char* meaning) {
     command.add_flag_callback(option, [=] { (*request)[field] = true; }, meaning);
   };
-  ports("--add-ports,--add-port", "add_ports", "TCP ports that phones may call, comma-separated");
+  ports("--add-ports,--add-port", "add_ports", "Ports that phones may call, such as 443,443/quic,53/udp");
   ports("--remove-ports,--remove-port", "remove_ports", "These take no new connections, and keep those that they have");
   number("--drain-deadline-s", "drain_deadline_s", "For drains that begin from now on")
       ->transform(whole_number(1, max_drain_deadline_s));

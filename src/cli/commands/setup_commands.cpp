@@ -19,7 +19,7 @@ struct InitFlags {
   std::string directory;
   std::string ipv4;
   std::string ipv6;
-  std::vector<uint16_t> ports;
+  std::vector<ServicePort> ports;
   std::vector<std::string> controllers;
   std::vector<std::string> balancers;
   std::vector<std::string> routers;
@@ -41,7 +41,7 @@ FleetConfig config_from(const InitFlags& flags) {
   if (flags.ipv4.empty() && flags.ipv6.empty())
     throw Error("the service needs an address: give --ipv4, --ipv6 or both");
   if (flags.ports.size() > Service::max_ports) throw Error("--ports: give {} at most", Service::max_ports);
-  std::ranges::copy(flags.ports, config.service.ports);
+  set_ports(config, flags.ports);
   config.drain_deadline = std::chrono::seconds(flags.drain_deadline_s);
   config.controllers = node_addresses("--controllers", flags.controllers);
   config.balancers = node_addresses("--balancers", flags.balancers);
@@ -60,9 +60,8 @@ void add_init(CLI::App& app) {
   init.add_option("--dir", flags->directory, "Where to write fleet.toml and keys/")->required();
   init.add_option("--ipv4", flags->ipv4, "The IPv4 address that phones call");
   init.add_option("--ipv6", flags->ipv6, "The IPv6 address that phones call");
-  init.add_option("--ports", flags->ports, "The TCP ports that phones call")
-      ->delimiter(',')
-      ->transform(whole_number(1, 65535))
+  add_ports_option(init, "--ports", "The ports that phones call, such as 443,443/quic,53/udp",
+                   [flags](std::vector<ServicePort> ports) { flags->ports = std::move(ports); })
       ->required();
   init.add_option("--controllers", flags->controllers, "Their addresses, comma-separated; usually three")->required();
   init.add_option("--balancers", flags->balancers, "Their addresses, comma-separated")->required();

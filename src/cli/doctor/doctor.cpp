@@ -326,7 +326,7 @@ class Doctor {
       const std::string name = service_name_at(*services_, door);
       const std::string service = name.empty() ? "" : fmt::format(R"(,service="{}")", name);
       for (Ill ill{}; ill <= last_of(ill); ill = Ill(static_cast<uint8_t>(ill) + 1)) {
-        const std::string labels = fmt::format(R"({{port="{}",family="{}",reason="{}"{}}})", door.port,
+        const std::string labels = fmt::format(R"({{port="{}",family="{}",reason="{}"{}}})", door.service_port(),
                                                door.ipv6 ? "ipv6" : "ipv4", to_string(ill), service);
         if (boost::contains(metrics, "hover_gate_unserved" + labels)) ailments.push_back({door, ill});
       }
@@ -337,7 +337,8 @@ class Doctor {
                                  [&](Ailment one) { return one.door == door && one.ill == Ill::no_listener; });
     };
     const auto is_left_to_others = [&](const Ailment& ailment) {
-      return std::ranges::all_of(doors, [&](Door door) { return door.port != ailment.door.port || is_shut(door); });
+      return std::ranges::all_of(
+          doors, [&](Door door) { return door.service_port() != ailment.door.service_port() || is_shut(door); });
     };
     const std::vector<std::string> reasons = describe_each(ailments, *services_);
     if (std::ranges::all_of(doors, is_shut) || !std::ranges::all_of(ailments, is_left_to_others)) {

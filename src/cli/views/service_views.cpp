@@ -24,6 +24,11 @@ std::string state_text(const json::value& service, const json::value& listener) 
 
 }  // namespace
 
+std::string port_cell(const json::value& about) {
+  const json::value* protocol = about.as_object().if_contains("protocol");
+  return cell(about.at("port")) + (protocol != nullptr ? "/" + cell(*protocol) : "");
+}
+
 std::string services_view(const json::object& listing) {
   std::vector<TextRow> rows = {{"SERVICE", "IPV4", "IPV6", "PORT", "STATE", "POOLS", "SERVING"}};
   for (const json::value& service : listing.at("services").as_array()) {
@@ -31,7 +36,7 @@ std::string services_view(const json::object& listing) {
     if (service.at("listeners").as_array().empty()) rows.push_back(named);
     for (const json::value& listener : service.at("listeners").as_array()) {
       TextRow& row = rows.emplace_back(named);
-      row.insert(row.end(), {cell(listener.at("port")), state_text(service, listener),
+      row.insert(row.end(), {port_cell(listener), state_text(service, listener),
                              shares_text(listener.at("split").as_object()), cell(listener.at("serving"))});
     }
   }
@@ -50,7 +55,7 @@ std::string services_summary(const json::object& status) {
     if (service.at("held") == true) held.push_back(name);
     for (const json::value& listener : service.at("listeners").as_array()) {
       if (listener.at("open") == true && listener.at("serving") == 0)
-        unserved.push_back(name + ":" + cell(listener.at("port")));
+        unserved.push_back(name + ":" + port_cell(listener));
     }
   }
   std::string text =

@@ -53,8 +53,7 @@ std::string relaying_backends(const json::array& backends) {
 std::string ports_text(const json::value& ports) {
   std::string text;
   for (const json::value& port : ports.is_array() ? ports.get_array() : json::array()) {
-    text += fmt::format("Port {}, {}: served by {}.\n", cell(port.at("port")),
-                        port.at("family") == "ipv6" ? "IPv6" : "IPv4",
+    text += fmt::format("Port {}, {}: served by {}.\n", port_cell(port), port.at("family") == "ipv6" ? "IPv6" : "IPv4",
                         port.at("serving") == 0 ? "NO BACKEND" : cell(port.at("serving")));
   }
   return text;
@@ -253,8 +252,10 @@ std::string settings_view(const json::object& answer) {
     return staleness(answer) + "No settings. Give them with `hover settings --ipv4 ADDRESS --add-ports PORT`.\n";
   std::vector<TextRow> rows;
   for (const auto& [name, value] : settings.as_object()) {
-    const std::string text =
-        value.is_array() ? fmt::to_string(fmt::join(json::value_to<std::vector<int>>(value), ", ")) : cell(value);
+    std::vector<std::string> cells;
+    for (const json::value& one : value.is_array() ? value.get_array() : json::array(1, value))
+      cells.push_back(cell(one));
+    const std::string text = fmt::to_string(fmt::join(cells, ", "));
     rows.push_back({name, text.empty() ? "-" : text});
   }
   return staleness(answer) + text_table(rows);

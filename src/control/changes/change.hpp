@@ -88,8 +88,8 @@ struct ServiceEdit {
   std::string name;
   std::optional<Address> ipv4;  // The zero address takes a family away.
   std::optional<Address> ipv6;
-  std::vector<uint16_t>
-      ports;  // All that it is to have, or for `split` those to change. Empty means those that it has.
+  // All that it is to have, or for `split` those to change. Empty means those that it has.
+  std::vector<ServicePort> ports;
   std::vector<PoolShare> split;
   uint64_t removal = 0;  // For `close_service`: the removal that is due for `stage`. Any other is left alone.
   ServiceStage stage = ServiceStage::open;

@@ -39,7 +39,7 @@ std::optional<std::string> left_out(const Records& records, const std::string& s
       }
     }
     if (kind_in(row.key) == RecordKind::listener && view.service && view.service->ports.size() == Service::max_ports) {
-      const uint16_t port = listener_in(row.key).second;
+      const ServicePort port = listener_in(row.key);
       const auto [state, asked] = record_in<ListenerRecord>(row).state;
       const bool is_open = state == Listening::open && asked >= service_key(service).in(records).listed.date;
       if (is_open && std::ranges::count(view.service->ports, port) == 0) return fmt::format("the port {}", port);

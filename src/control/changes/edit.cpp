@@ -254,9 +254,9 @@ class Edit {
 
   // A new port leads to the same pools as the first.
   void inherit_split(const ServiceSettings& old, const ServiceSettings& wanted) {
-    const auto key = [&](uint16_t port) { return listener_key(change_.service, Protocol::tcp, port); };
+    const auto key = [&](ServicePort port) { return listener_key(change_.service, port); };
     const auto split = old.ports.empty() ? ListenerRecord{}.split : key(old.ports.front()).in(records_).split;
-    for (const uint16_t port : wanted.ports) {
+    for (const ServicePort port : wanted.ports) {
       if (split.date && std::ranges::count(old.ports, port) == 0) put(key(port), {.split = {split.value, date_}});
     }
   }
@@ -425,9 +425,9 @@ std::vector<Row> first_rows(const ServiceSettings& settings, uint64_t unix_ms) {
                               .drain_deadline_s = {settings.drain_deadline_s, date},
                               .listed = {true, date}};
   std::vector<Row> rows = {fleet_key().row({.mtu = {settings.mtu, date}}), service_key(default_name).row(service)};
-  for (const uint16_t port : settings.ports) {
+  for (const ServicePort port : settings.ports) {
     const ListenerRecord listener{.state = {Listening::open, date}, .rank = {rows.size(), date}};
-    rows.push_back(listener_key(default_name, Protocol::tcp, port).row(listener));
+    rows.push_back(listener_key(default_name, port).row(listener));
   }
   return rows;
 }

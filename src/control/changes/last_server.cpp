@@ -29,11 +29,12 @@ struct Layout {
     }
     for (const DoorShare& part : door_shares_of(*services)) add(part.service->name, part.at, *part.share);
     if (!demands.empty()) return;
-    for (const Door door : survey.doors) demands[{default_name, door.port, door.ipv6}] = {door, {default_name}};
+    for (const Door door : survey.doors)
+      demands[{default_name, door.service_port(), door.ipv6}] = {door, {default_name}};
   }
 
   void add(std::string_view service, const PoolDoor& at, const PoolShare& share) {
-    Demand& demand = demands.try_emplace({service, at.door.port, at.door.ipv6}, at.door).first->second;
+    Demand& demand = demands.try_emplace({service, at.door.service_port(), at.door.ipv6}, at.door).first->second;
     demand.address = at.address;
     demand.ready_pools.emplace_back(share.pool);
     if (share.parts > 0) demand.pools.emplace_back(share.pool);
@@ -47,7 +48,7 @@ struct Layout {
   const SignedSet& set;
   SharedServices services;
   absl::flat_hash_map<std::string_view, std::vector<const Backend*>> active;  // By pool.
-  std::map<std::tuple<std::string_view, uint16_t, bool>, Demand> demands;     // By service, port and family.
+  std::map<std::tuple<std::string_view, ServicePort, bool>, Demand> demands;  // By service, port and family.
 };
 
 class DoorCheck {
@@ -87,7 +88,7 @@ class DoorCheck {
         // A gate does not try a door until its pool is named, so one that is well is asked about a new one.
         const HealthSurvey::Entry& entry = entry_of(*backend);
         if (is_new_pool && entry.health == GateHealth::up && !includes(entry.tried, old.door)) {
-          const ReadinessProbe door{demand.address, demand.door.port};
+          const ReadinessProbe door{demand.address, demand.door.port, demand.door.protocol};
           const auto found = std::ranges::find(entry.sounded, door, &ReadinessProbes::Result::door);
           staying.may_improve = staying.may_improve || found == entry.sounded.end();
           if (found != entry.sounded.end() && found->is_ready) return {Serves::yes};

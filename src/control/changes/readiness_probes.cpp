@@ -10,14 +10,15 @@ absl::flat_hash_map<std::string, std::vector<ReadinessProbe>> new_doors_by_pool(
   const auto add = [&](const ServiceEntry& service, const ServiceListener& listener, const PoolShare& share) {
     if (share.parts == 0 || std::ranges::count(listener.split, share.pool, &PoolShare::pool) > 0) return;
     for (const Address& address : {service.ipv4, service.ipv6}) {
-      if (address) doors[share.pool].push_back({address, listener.port});
+      if (address) doors[share.pool].push_back({address, listener.port, listener.protocol});
     }
   };
   for (const ServiceEdit& edit : change.services.value_or(std::vector<ServiceEdit>())) {
     const auto service = std::ranges::find(services, edit.name, &ServiceEntry::name);
     if (service == services.end()) continue;
     for (const ServiceListener& listener : service->listeners) {
-      if (!listener.is_open || (!edit.ports.empty() && std::ranges::count(edit.ports, listener.port) == 0)) continue;
+      if (!listener.is_open || (!edit.ports.empty() && std::ranges::count(edit.ports, listener.service_port()) == 0))
+        continue;
       for (const PoolShare& share : edit.split) add(*service, listener, share);
     }
   }

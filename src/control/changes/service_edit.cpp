@@ -14,7 +14,7 @@ namespace {
 // The log keeps each description, so one change must not make it much longer.
 constexpr size_t max_described = 20;
 
-bool lists(const std::vector<uint16_t>& ports, uint16_t port) { return std::ranges::count(ports, port) > 0; }
+bool lists(const std::vector<ServicePort>& ports, ServicePort port) { return std::ranges::count(ports, port) > 0; }
 
 class ServiceRows {
  public:
@@ -46,7 +46,7 @@ class ServiceRows {
     SettingsEdit settings{.ipv4 = says_all ? edit.ipv4.value_or(Address{}) : edit.ipv4,
                           .ipv6 = says_all ? edit.ipv6.value_or(Address{}) : edit.ipv6,
                           .add_ports = edit.ports};
-    const auto is_left_out = [&](uint16_t port) { return !edit.ports.empty() && !lists(edit.ports, port); };
+    const auto is_left_out = [&](ServicePort port) { return !edit.ports.empty() && !lists(edit.ports, port); };
     std::ranges::copy_if(old.ports, std::back_inserter(settings.remove_ports), is_left_out);
     const ServiceSettings wanted = edited_service(edit.name, old, settings);
 
@@ -59,7 +59,7 @@ class ServiceRows {
     if (!entry) forget_other_ports(edit.name, wanted.ports);
     if (change_.force) take_dropped_ports(edit.name, wanted);
 
-    for (const uint16_t port : wanted.ports) {
+    for (const ServicePort port : wanted.ports) {
       if (!entry || !edit.split.empty()) {
         set_split(edit.name, port, edit.split);
       } else if (!lists(old.ports, port) && !entry->listeners.empty()) {
@@ -84,36 +84,37 @@ class ServiceRows {
           (other.ipv4 && other.ipv4 == wanted.ipv4) || (other.ipv6 && other.ipv6 == wanted.ipv6);
       if (other.name == name || other.stage != ServiceStage::open || !shares_address) continue;
       for (const ServiceListener& listener : other.listeners) {
-        if (listener.is_open || !lists(wanted.ports, listener.port) || is_given(other.name, listener.port)) continue;
-        rows_.push_back(
-            listener_key(other.name, Protocol::tcp, listener.port).row({.state = {Listening::forgotten, date_}}));
+        const ServicePort port = listener.service_port();
+        const bool is_wanted = std::ranges::count(wanted.ports, port.on_the_wire(), &ServicePort::on_the_wire) != 0;
+        if (listener.is_open || !is_wanted || is_given(other.name, port)) continue;
+        rows_.push_back(listener_key(other.name, port).row({.state = {Listening::forgotten, date_}}));
       }
     }
   }
 
-  [[nodiscard]] bool is_given(const std::string& name, uint16_t port) const {
+  [[nodiscard]] bool is_given(const std::string& name, ServicePort port) const {
     return std::ranges::any_of(*change_.services,
                                [&](const ServiceEdit& edit) { return edit.name == name && lists(edit.ports, port); });
   }
 
   // An earlier service of the same name may have left these.
-  void forget_other_ports(const std::string& name, const std::vector<uint16_t>& kept) {
+  void forget_other_ports(const std::string& name, const std::vector<ServicePort>& kept) {
     for (const Row& row : records_.rows(keys_of(service_document(name), RecordKind::listener))) {
-      if (lists(kept, listener_in(row.key).second)) continue;
+      if (lists(kept, listener_in(row.key))) continue;
       rows_.push_back(RecordKey<ListenerRecord>{row.key}.row({.state = {Listening::forgotten, date_}}));
     }
   }
 
   void split(const ServiceEdit& edit) {
-    const std::vector<uint16_t> open = existing(edit.name).ports;
-    for (const uint16_t port : edit.ports.empty() ? open : edit.ports) {
+    const std::vector<ServicePort> open = existing(edit.name).ports;
+    for (const ServicePort port : edit.ports.empty() ? open : edit.ports) {
       if (!lists(open, port)) throw Error("ports: {} has only {}", edit.name, fmt::join(open, ", "));
       set_split(edit.name, port, edit.split);
     }
   }
 
-  void set_split(const std::string& name, uint16_t port, const std::vector<PoolShare>& split) {
-    rows_.push_back(listener_key(name, Protocol::tcp, port).row({.split = {split, date_}}));
+  void set_split(const std::string& name, ServicePort port, const std::vector<PoolShare>& split) {
+    rows_.push_back(listener_key(name, port).row({.split = {split, date_}}));
   }
 
   // A removal that is asked for again keeps its deadline and its progress, unless it was held or has a new deadline.
@@ -193,18 +194,18 @@ std::vector<Row> service_rows(const SignedSet& before, const Change& change, con
 std::vector<Row> port_rows(std::string_view service, const ServiceSettings& old, const ServiceSettings& wanted,
                            const SettingsEdit& edit, const Date& date) {
   std::vector<Row> rows;
-  const auto put = [&](uint16_t port, const ListenerRecord& listener) {
-    rows.push_back(listener_key(service, Protocol::tcp, port).row(listener));
+  const auto put = [&](ServicePort port, const ListenerRecord& listener) {
+    rows.push_back(listener_key(service, port).row(listener));
   };
   uint64_t rank = date.clock * Service::max_ports;
-  for (const uint16_t port : wanted.ports) {
+  for (const ServicePort port : wanted.ports) {
     if (lists(edit.add_ports, port)) put(port, {.state = {Listening::open, date}});
     if (!lists(old.ports, port)) put(port, {.rank = {rank++, date}});
   }
-  for (const uint16_t port : edit.remove_ports) {
+  for (const ServicePort port : edit.remove_ports) {
     put(port, {.state = {lists(wanted.removed_ports, port) ? Listening::closed : Listening::forgotten, date}});
   }
-  for (const uint16_t port : old.removed_ports) {
+  for (const ServicePort port : old.removed_ports) {
     const bool has_lost_its_place = !lists(wanted.removed_ports, port) && !lists(wanted.ports, port);
     if (has_lost_its_place) put(port, {.state = {Listening::forgotten, date}});
   }

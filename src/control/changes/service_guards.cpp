@@ -32,12 +32,26 @@ void check_apart(const ServiceEntry& service, const ServiceEntry& other) {
   const Address& shared = has_address(other, service.ipv4) ? service.ipv4 : service.ipv6;
   if (!has_address(other, shared)) return;
   for (const ServiceListener& listener : other.listeners) {
-    if (std::ranges::count(service.listeners, listener.port, &ServiceListener::port) == 0) continue;
+    const auto is_alike = [&](const ServiceListener& own) {
+      return own.service_port().on_the_wire() == listener.service_port().on_the_wire();
+    };
+    if (std::ranges::none_of(service.listeners, is_alike)) continue;
     const char* advice = listener.is_open
                              ? "; choose another port or address"
                              : ", which still carries its connections; if none is left, force `service add`";
-    throw Error("ports: {} of {} belongs to the service {}{}", listener.port, shared, other.name,
+    throw Error("ports: {} of {} belongs to the service {}{}", listener.service_port(), shared, other.name,
                 other.stage == ServiceStage::open ? advice : " until its removal is over");
+  }
+}
+
+void check_level(const SignedSet& after) {
+  if (after.is_upgrade_finished()) return;
+  for (const ServiceEntry& service : *after.services) {
+    for (const ServiceListener& listener : service.listeners) {
+      if (listener.protocol == Protocol::tcp) continue;
+      throw Error("ports: {} needs every node to run this release; upgrade them, and run `hover upgrade finish`",
+                  listener.service_port());
+    }
   }
 }
 
@@ -110,8 +124,8 @@ void check_room_in_pools(const Services& before, const Services& after) {
 }
 
 // A port that opens takes after the first, or after itself if its service's removal is called off.
-const std::vector<PoolShare>& split_before(const ServiceEntry& old, uint16_t port) {
-  const auto same = std::ranges::find(old.listeners, port, &ServiceListener::port);
+const std::vector<PoolShare>& split_before(const ServiceEntry& old, ServicePort port) {
+  const auto same = std::ranges::find(old.listeners, port, &ServiceListener::service_port);
   const bool is_its_own = same != old.listeners.end() && (same->is_open || old.stage != ServiceStage::open);
   return (is_its_own ? *same : old.listeners.front()).split;
 }
@@ -135,7 +149,7 @@ void check_no_empty_pool_gains(const Services& before, const SignedSet& after) {
     if (filled.contains(pool)) continue;
     const auto old = std::ranges::find(before, part.service->name, &ServiceEntry::name);
     if (old == before.end() || old->listeners.empty()) continue;
-    if (parts <= most_for_empty(pool, split_before(*old, part.at.door.port), filled)) continue;
+    if (parts <= most_for_empty(pool, split_before(*old, part.at.door.service_port()), filled)) continue;
     throw Error("pool: {0} has no active backend; add one with `hover backend add ADDRESS --pool {0}`, or force it",
                 pool);
   }
@@ -194,6 +208,7 @@ void check_services(const Change& change, const SignedSet& before, const SignedS
   if (change.op == Op::add || change.op == Op::apply || change.op == Op::add_service) check_addresses(change, after);
   if (has_capacity_rule(change)) check_capacity_of_each(before, after);
   if (before.services == after.services && !after.has_clashing_services) return;
+  check_level(after);
   check_clashes(before, after);
   check_room_in_pools(*before.services, *after.services);
   if (change.force) return;

@@ -16,12 +16,16 @@ void set_address(Address& address, const std::optional<Address>& wanted, std::st
 }
 
 void edit_ports(ServiceSettings& settings, const SettingsEdit& edit, bool force) {
-  std::vector<uint16_t>& removed = settings.removed_ports;
-  for (const uint16_t port : edit.remove_ports) {
+  std::vector<ServicePort>& removed = settings.removed_ports;
+  for (const ServicePort port : edit.remove_ports) {
     if (std::erase(settings.ports, port) > 0) removed.push_back(port);
   }
-  for (const uint16_t port : edit.add_ports) {
-    std::erase(removed, port);
+  for (const ServicePort port : edit.add_ports) {
+    const auto is_alike = [&](ServicePort other) { return other.on_the_wire() == port.on_the_wire(); };
+    const auto open = std::ranges::find_if(settings.ports, is_alike);
+    if (open != settings.ports.end() && *open != port)
+      throw Error("ports: {} and {} are the same UDP port; keep one", *open, port);
+    std::erase_if(removed, is_alike);
     if (std::ranges::count(settings.ports, port) == 0) settings.ports.push_back(port);
   }
   if (settings.ports.empty()) throw Error("ports: the service needs at least one; add one");
@@ -41,7 +45,7 @@ std::string text_of(const Address& address) { return address ? to_string(address
 std::string text_of(Balance balance) { return to_string(balance); }
 std::string text_of(const std::string& name) { return name.empty() ? "none" : name; }
 std::string text_of(uint32_t number) { return std::to_string(number); }
-std::string text_of(const std::vector<uint16_t>& ports) {
+std::string text_of(const std::vector<ServicePort>& ports) {
   return ports.empty() ? "none" : fmt::to_string(fmt::join(ports, ", "));
 }
 

@@ -14,8 +14,8 @@ struct SettingsEdit {
   std::optional<Address> ipv6;
   std::optional<uint32_t> drain_deadline_s;
   std::optional<uint16_t> mtu;
-  std::vector<uint16_t> add_ports;
-  std::vector<uint16_t> remove_ports;
+  std::vector<ServicePort> add_ports;
+  std::vector<ServicePort> remove_ports;
   std::optional<Balance> balance;
   std::optional<uint32_t> slow_start_s;
   std::optional<uint32_t> evict_silent_after_s;

@@ -5,6 +5,8 @@
 #include <map>
 #include <utility>
 
+#include "fleet/base/text.hpp"
+
 namespace hover {
 
 void DoorWatch::hear(const Checkup& checkup, std::span<const Door> doors, Instant now) {
@@ -71,6 +73,6 @@ std::string describe(std::span<const Ailment> ailments) {
   return fmt::to_string(fmt::join(parts, ". "));
 }
 
-std::string to_string(Door door) { return fmt::format("IPv{} port {}", door.ipv6 ? 6 : 4, door.port); }
+std::string to_string(Door door) { return fmt::format("IPv{} port {}", door.ipv6 ? 6 : 4, door.service_port()); }
 
 }  // namespace hover

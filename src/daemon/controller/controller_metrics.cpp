@@ -62,7 +62,7 @@ void describe_silence(Metrics& metrics, const SilenceView& view) {
 void describe_doors(Metrics& metrics, const std::vector<DoorView>& doors) {
   for (const auto& [door, serving] : doors) {
     metrics.gauge("serving_backends", "Active backends that serve a port in a family.", serving,
-                  {{"port", std::to_string(door.port)}, {"family", door.ipv6 ? "ipv6" : "ipv4"}});
+                  {{"port", to_string(door.service_port())}, {"family", door.ipv6 ? "ipv6" : "ipv4"}});
   }
 }
 

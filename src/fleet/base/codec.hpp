@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "fleet/base/service_port.hpp"
 #include "fleet/base/tagged.hpp"
 
 namespace hover {
@@ -52,6 +53,11 @@ class Writer {
   void write(const Address& address) {
     write(__builtin_bswap64(address.head));
     write(__builtin_bswap64(address.tail));
+  }
+  // TCP's is its number alone. No port is zero, so that marks any other.
+  void write(const ServicePort& port) {
+    if (!port.is_tcp()) write(uint16_t{0}), write(port.protocol);
+    write(port.number);
   }
 
  private:
@@ -97,6 +103,10 @@ class Reader {
   void read(Address& address) {
     address.head = __builtin_bswap64(take(8, UINT64_MAX));
     address.tail = __builtin_bswap64(take(8, UINT64_MAX));
+  }
+  void read(ServicePort& port) {
+    port = static_cast<uint16_t>(take(sizeof port.number, UINT16_MAX));
+    if (port.number == 0) read(port.protocol), read(port.number);
   }
 
  private:

@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "fleet/base/service_port.hpp"
 #include "packet/address.hpp"
 
 namespace hover {
@@ -23,9 +24,9 @@ namespace hover {
 }  // namespace hover
 
 template <typename T>
-  requires std::same_as<T, hover::Ipv4> || std::same_as<T, hover::Address>
+  requires std::same_as<T, hover::Ipv4> || std::same_as<T, hover::Address> || std::same_as<T, hover::ServicePort>
 struct fmt::formatter<T> : fmt::formatter<std::string> {
-  auto format(const T& address, fmt::format_context& context) const {
-    return fmt::formatter<std::string>::format(hover::to_string(address), context);
+  auto format(const T& value, auto& context) const {
+    return fmt::formatter<std::string>::format(hover::to_string(value), context);
   }
 };

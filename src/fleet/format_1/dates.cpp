@@ -51,7 +51,7 @@ void add_unnoted(Dates& dates, const BackendSet& set, const ServiceSettings& set
   for (const auto& [named, date] : dates) noted = std::max(noted, is_port(named) ? date : 0);
   const uint64_t date = changed(14, date_weight, noted);
   for (const auto* ports : {&settings.ports, &settings.removed_ports}) {
-    for (const uint16_t port : *ports) raise(dates, subject::port(port), date);
+    for (const ServicePort port : *ports) raise(dates, subject::port(port.number), date);
   }
 }
 

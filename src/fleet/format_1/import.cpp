@@ -73,16 +73,16 @@ class Importer {
         set_.settings.changed_at);
 
     std::map<uint16_t, std::pair<Listening, uint64_t>> ports;
-    for (const uint16_t port : settings.ports) ports.try_emplace(port, Listening::open, ports.size());
-    for (const uint16_t port : settings.removed_ports) ports.try_emplace(port, Listening::closed, ports.size());
+    for (const ServicePort port : settings.ports) ports.try_emplace(port.number, Listening::open, ports.size());
+    for (const ServicePort port : settings.removed_ports)
+      ports.try_emplace(port.number, Listening::closed, ports.size());
     for (const auto& [named, counter] : dates_) {
       const auto port = static_cast<uint16_t>(named.address.value);
       if (named == subject::port(port)) ports.try_emplace(port, Listening::forgotten, 0);
     }
     for (const auto& [port, place] : ports) {
       const Date asked = date(subject::port(port));
-      add(listener_key(default_name, Protocol::tcp, port)
-              .row({.state = {place.first, asked}, .rank = {place.second, asked}}),
+      add(listener_key(default_name, port).row({.state = {place.first, asked}, .rank = {place.second, asked}}),
           set_.settings.changed_at);
     }
   }

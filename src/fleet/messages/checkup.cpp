@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "fleet/base/text.hpp"
+
 namespace hover {
 namespace {
 
@@ -50,7 +52,7 @@ std::vector<Door> doors_of(const Service& service) {
 }
 
 std::string to_string(const Ailment& ailment) {
-  return fmt::format("IPv{} port {}: {}", ailment.door.ipv6 ? 6 : 4, ailment.door.port, explain(ailment.ill));
+  return fmt::format("IPv{} port {}: {}", ailment.door.ipv6 ? 6 : 4, ailment.door.service_port(), explain(ailment.ill));
 }
 
 }  // namespace hover

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "fleet/base/service_port.hpp"
 #include "fleet/base/tagged.hpp"
 #include "packet/tcp/cookie.hpp"
 
@@ -43,7 +44,9 @@ struct Door {
   uint16_t port = 0;
   bool ipv6 = false;
   uint32_t called = 0;  // As in Flow.
+  Protocol protocol = Protocol::tcp;
 
+  [[nodiscard]] ServicePort service_port() const { return {port, protocol}; }
   [[nodiscard]] const Address& address_in(const Service& service) const { return ipv6 ? service.ipv6 : service.ipv4; }
   friend bool operator==(Door, Door) = default;
 
@@ -51,6 +54,7 @@ struct Door {
     field(1, self.port);
     field(2, self.ipv6);
     field.fixed(3, self.called);
+    field(160, self.protocol);
   }
 };
 
@@ -98,12 +102,14 @@ struct ReadinessProbe {
 
   Address address;
   uint16_t port = 0;
+  Protocol protocol = Protocol::tcp;
 
   friend bool operator==(const ReadinessProbe&, const ReadinessProbe&) = default;
 
   static void fields(auto& self, auto& field) {
     field(1, self.address);
     field(2, self.port);
+    field(160, self.protocol);
   }
 };
 

@@ -17,7 +17,7 @@ inline constexpr uint32_t of_closing_services = DrainQuestion::of_boot - 1;
   return name;
 }
 
-[[nodiscard]] inline uint64_t name_of_door(const Address& address, uint16_t port) {
+[[nodiscard]] inline uint64_t name_of_door(const Address& address, ServicePort port) {
   Bytes door = encode(address);
   Writer(door).write(port);
   return name_of(door);
@@ -31,7 +31,7 @@ inline constexpr uint32_t of_closing_services = DrainQuestion::of_boot - 1;
     if (service.stage != ServiceStage::closing) continue;
     for (const ServiceListener& listener : service.listeners) {
       writer.write(std::array{service.ipv4, service.ipv6});
-      writer.write(listener.port);
+      writer.write(listener.service_port());
     }
   }
   return name_of(doors);

@@ -136,6 +136,7 @@ struct GateStatus {
   std::optional<uint32_t> answered;  // SYNs that this process has seen answered, without their copies. It wraps.
   uint32_t doors_that_reply = 0;     // A bit for each at which the server answers most of the connections that last.
   Intake intake;
+  uint32_t quic_id_lengths = 0;  // A bit for each length that its servers' connection IDs have.
 
   [[nodiscard]] double reported_load() const {
     const auto exact = std::bit_cast<double>(exact_load);
@@ -171,6 +172,7 @@ struct GateStatus {
     field.fixed(27, self.exact_load);
     field(47, self.answered);
     field(110, self.intake);
+    field(160, self.quic_id_lengths);
   }
 };
 

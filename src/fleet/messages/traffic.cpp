@@ -6,23 +6,28 @@ namespace hover {
 
 std::optional<Glimpse> Glimpse::of(ByteView packet) {
   Glimpse seen;
-  size_t tcp_at = packet.size();
+  size_t ports_at = packet.size();
+  uint8_t transport = 0;
   if (packet.size() >= 20 && packet[0] >> 4 == 4) {
     seen = {Address::from_ipv4(&packet[12]), Address::from_ipv4(&packet[16])};
     seen.length = load16(&packet[2]);
     const bool is_later_fragment = (load16(&packet[6]) & 0x1fff) != 0;
-    if (packet[9] == protocol::tcp && !is_later_fragment) tcp_at = (packet[0] & 15) * 4;
+    transport = packet[9];
+    if (!is_later_fragment) ports_at = (packet[0] & 15) * 4;
   } else if (packet.size() >= 40 && packet[0] >> 4 == 6) {
     seen = {Address::from_ipv6(&packet[8]), Address::from_ipv6(&packet[24])};
     seen.length = 40 + load16(&packet[4]);
-    if (packet[6] == protocol::tcp) tcp_at = 40;
+    transport = packet[6];
+    ports_at = 40;
   } else {
     return std::nullopt;
   }
-  if (tcp_at + 14 > packet.size()) return seen;
-  seen.source_port = load16(&packet[tcp_at]);
-  seen.destination_port = load16(&packet[tcp_at + 2]);
-  seen.opens = (packet[tcp_at + 13] & (tcp::syn | tcp::ack)) == tcp::syn;
+  const bool is_tcp = transport == protocol::tcp;
+  if ((!is_tcp && transport != protocol::udp) || ports_at + (is_tcp ? 14 : 4) > packet.size()) return seen;
+  seen.protocol = is_tcp ? Protocol::tcp : Protocol::udp;
+  seen.source_port = load16(&packet[ports_at]);
+  seen.destination_port = load16(&packet[ports_at + 2]);
+  seen.opens = is_tcp && (packet[ports_at + 13] & (tcp::syn | tcp::ack)) == tcp::syn;
   return seen;
 }
 

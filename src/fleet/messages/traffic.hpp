@@ -25,7 +25,7 @@ struct CapturedPacket {
   }
 };
 
-// What the start of a packet shows, even if the rest is missing or malformed. Without TCP, the ports are zero.
+// What the start of a packet shows, even if the rest is missing or malformed. Without TCP or UDP, the ports are zero.
 struct Glimpse {
   Address source;
   Address destination;
@@ -33,6 +33,7 @@ struct Glimpse {
   uint16_t destination_port = 0;
   uint32_t length = 0;
   bool opens = false;
+  Protocol protocol = Protocol::tcp;  // On the wire, so never QUIC.
 
   // Nothing if it does not start with an IP header.
   [[nodiscard]] static std::optional<Glimpse> of(ByteView packet);

@@ -164,8 +164,8 @@ class Findings {
       records_ = records_.with({service_key(service_).row({.ipv4 = {old->ipv4, date_}, .ipv6 = {old->ipv6, date_}})});
     }
     if (!now->ports.empty()) return;
-    for (const uint16_t port : old->ports) {
-      records_ = records_.with({listener_key(service_, Protocol::tcp, port).row({.state = {Listening::open, date_}})});
+    for (const ServicePort port : old->ports) {
+      records_ = records_.with({listener_key(service_, port).row({.state = {Listening::open, date_}})});
     }
   }
 

@@ -20,17 +20,17 @@ BackendState state_of(const MemberRecord& member, const Date& listed) {
 // Two histories can open more ports than fit. Those that were asked for last have the room.
 void add_ports(ServiceSettings& settings, const Records& records, std::string_view service, const Date& listed) {
   struct Port {
-    uint16_t number;
+    ServicePort number;
     Listening state;
     Date asked;
     uint64_t rank;
   };
   std::vector<Port> ports;
   for (const Row& row : records.rows(keys_of(service_document(service), RecordKind::listener))) {
-    const auto [protocol, number] = listener_in(row.key);
+    const ServicePort number = listener_in(row.key);
     const auto listener = record_in<ListenerRecord>(row);
     const auto [state, asked] = listener.state;
-    if (protocol != Protocol::tcp || state == Listening::forgotten) continue;
+    if (number.protocol > last_of(Protocol{}) || state == Listening::forgotten) continue;
     ports.push_back({number, asked < listed ? Listening::closed : state, asked, listener.rank.value});
   }
   std::ranges::sort(ports, {},
@@ -109,14 +109,15 @@ std::optional<ServiceEntry> entry_of(const Records& records, std::string_view se
   if (!settings) return std::nullopt;
   ServiceEntry entry{
       std::string(service), settings->ipv4, settings->ipv6, {}, stage_of(service_key(service).in(records))};
-  const auto add = [&](uint16_t port, bool is_open) {
-    ServiceListener listener{port, is_open && entry.stage == ServiceStage::open};
-    std::vector<PoolShare> split = listener_key(service, Protocol::tcp, port).in(records).split.value;
+  const auto add = [&](ServicePort port, bool is_open) {
+    ServiceListener listener{
+        .port = port.number, .is_open = is_open && entry.stage == ServiceStage::open, .protocol = port.protocol};
+    std::vector<PoolShare> split = listener_key(service, port).in(records).split.value;
     if (!split.empty() && split.size() <= ServiceListener::max_pools) listener.split = std::move(split);
     entry.listeners.push_back(std::move(listener));
   };
-  for (const uint16_t port : settings->ports) add(port, true);
-  for (const uint16_t port : settings->removed_ports) add(port, false);
+  for (const ServicePort port : settings->ports) add(port, true);
+  for (const ServicePort port : settings->removed_ports) add(port, false);
   return entry;
 }
 

@@ -24,7 +24,7 @@ struct Membership {
 // Nothing if the service has no record of the address.
 [[nodiscard]] std::optional<Membership> membership_of(const Records& records, std::string_view service, Ipv4 address);
 
-// Its addresses and TCP ports. Nothing if the service does not exist.
+// Its addresses and ports. Nothing if the service does not exist.
 [[nodiscard]] std::optional<ServiceSettings> settings_of(const Records& records, std::string_view service);
 
 // The same of a service whose removal is over. Nothing for any other.

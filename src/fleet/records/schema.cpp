@@ -52,8 +52,8 @@ RecordKey<ServiceRecord> service_key(std::string_view service) {
   return {keys_of(service_document(service), RecordKind::service)};
 }
 
-RecordKey<ListenerRecord> listener_key(std::string_view service, Protocol protocol, uint16_t port) {
-  const uint32_t number = static_cast<uint32_t>(protocol) << 16 | port;
+RecordKey<ListenerRecord> listener_key(std::string_view service, ServicePort port) {
+  const uint32_t number = static_cast<uint32_t>(port.protocol) << 16 | port.number;
   return {keys_of(service_document(service), RecordKind::listener) + spelled(number, 3)};
 }
 
@@ -81,9 +81,9 @@ std::string_view service_in(std::string_view key) {
 
 Ipv4 member_in(std::string_view key) { return {static_cast<uint32_t>(number_in(key))}; }
 
-std::pair<Protocol, uint16_t> listener_in(std::string_view key) {
+ServicePort listener_in(std::string_view key) {
   const uint64_t number = number_in(key);
-  return {static_cast<Protocol>(number >> 16), static_cast<uint16_t>(number)};
+  return {static_cast<uint16_t>(number), static_cast<Protocol>(number >> 16)};
 }
 
 std::vector<std::string> services_in(const Records& records) {

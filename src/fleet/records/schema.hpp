@@ -235,7 +235,7 @@ enum class RecordKind : char {
 [[nodiscard]] RecordKey<NodeRecord> node_key(Ipv4 node);
 [[nodiscard]] RecordKey<BootRecord> boot_key(Ipv4 node, uint64_t boot);
 [[nodiscard]] RecordKey<ServiceRecord> service_key(std::string_view service);
-[[nodiscard]] RecordKey<ListenerRecord> listener_key(std::string_view service, Protocol protocol, uint16_t port);
+[[nodiscard]] RecordKey<ListenerRecord> listener_key(std::string_view service, ServicePort port);
 [[nodiscard]] RecordKey<PoolRecord> pool_key(std::string_view service, std::string_view pool);
 [[nodiscard]] RecordKey<ListRecord> list_key(std::string_view service);
 [[nodiscard]] RecordKey<MemberRecord> member_key(std::string_view service, Ipv4 address);
@@ -244,7 +244,7 @@ enum class RecordKind : char {
 [[nodiscard]] RecordKind kind_in(std::string_view key);
 [[nodiscard]] std::string_view service_in(std::string_view key);  // Empty unless it is in a service's document.
 [[nodiscard]] Ipv4 member_in(std::string_view key);
-[[nodiscard]] std::pair<Protocol, uint16_t> listener_in(std::string_view key);
+[[nodiscard]] ServicePort listener_in(std::string_view key);
 
 // Every service of which `records` holds any record, in order.
 [[nodiscard]] std::vector<std::string> services_in(const Records& records);

@@ -104,7 +104,7 @@ void read_settings(SignedSet& view, const Records& records, std::string_view ser
   }
 }
 
-using Socket = std::tuple<uint64_t, uint64_t, uint16_t>;  // An address's halves, and a port.
+using Socket = std::tuple<uint64_t, uint64_t, uint16_t, bool>;  // An address's halves, a port, and whether it is TCP's.
 
 // Two histories can give one address and port to two services. An open listener has the first claim, and then the one
 // that was asked for last. Returns whether any listener was left out.
@@ -112,24 +112,25 @@ bool drop_clashes(Services& services, const Records& records) {
   using Claim = std::pair<const ServiceEntry*, const ServiceListener*>;
   const auto rank = [&](const Claim& claim) {
     const auto& [service, listener] = claim;
-    return std::pair(listener->is_open,
-                     listener_key(service->name, Protocol::tcp, listener->port).in(records).state.date);
+    return std::pair(listener->is_open, listener_key(service->name, listener->service_port()).in(records).state.date);
   };
   absl::flat_hash_map<Socket, Claim> holders;
-  std::set<std::pair<const ServiceEntry*, uint16_t>> losers;
+  std::set<std::pair<const ServiceEntry*, ServicePort>> losers;
   for (const ServiceEntry& service : services) {
     for (const ServiceListener& listener : service.listeners) {
       for (const Address& address : {service.ipv4, service.ipv6}) {
         Claim claim(&service, &listener);
-        const auto [holder, is_free] = holders.try_emplace({address.head, address.tail, listener.port}, claim);
+        const auto [holder, is_free] =
+            holders.try_emplace({address.head, address.tail, listener.port, listener.protocol == Protocol::tcp}, claim);
         if (is_free || !address) continue;
         if (rank(claim) > rank(holder->second)) std::swap(claim, holder->second);
-        losers.emplace(claim.first, listener.port);
+        losers.emplace(claim.first, claim.second->service_port());
       }
     }
   }
   for (ServiceEntry& service : services) {
-    std::erase_if(service.listeners, [&](const ServiceListener& one) { return losers.contains({&service, one.port}); });
+    std::erase_if(service.listeners,
+                  [&](const ServiceListener& one) { return losers.contains({&service, one.service_port()}); });
   }
   return !losers.empty();
 }
@@ -140,14 +141,15 @@ void read_former_doors(SignedSet& view, const Records& records) {
     const ServiceSettings last = last_settings_of(records, name).value_or(ServiceSettings{});
     for (const Address& address : {last.ipv4, last.ipv6}) {
       if (!address) continue;
-      for (const uint16_t port : last.ports) doors[name_of_door(address, port)] = name;
-      for (const uint16_t port : last.removed_ports) doors[name_of_door(address, port)] = name;
+      for (const ServicePort port : last.ports) doors[name_of_door(address, port)] = name;
+      for (const ServicePort port : last.removed_ports) doors[name_of_door(address, port)] = name;
     }
   }
   for (const ServiceEntry& service : *view.services) {
     if (doors.empty()) break;
     for (const ServiceListener& listener : service.listeners) {
-      for (const Address& address : {service.ipv4, service.ipv6}) doors.erase(name_of_door(address, listener.port));
+      for (const Address& address : {service.ipv4, service.ipv6})
+        doors.erase(name_of_door(address, listener.service_port()));
     }
   }
   if (*view.former_doors != doors) view.former_doors = std::make_shared<FormerDoors>(std::move(doors));

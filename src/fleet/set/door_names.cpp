@@ -2,15 +2,16 @@
 
 #include <algorithm>
 
+#include "fleet/set/pool_doors.hpp"
+
 namespace hover {
 
 std::string service_name_at(const Services& services, Door door) {
   const auto family = door.ipv6 ? &ServiceEntry::ipv6 : &ServiceEntry::ipv4;
   for (const ServiceEntry& service : services) {
     const Address& address = service.*family;
-    const uint32_t called = address == services.front().*family ? 0 : called_name(address);
-    if (address && called == door.called &&
-        std::ranges::count(service.listeners, door.port, &ServiceListener::port) != 0)
+    const auto has_door = [&](const ServiceListener& listener) { return door_at(services, address, listener) == door; };
+    if (address && std::ranges::any_of(service.listeners, has_door))
       return service.name == default_name ? "" : service.name;
   }
   return door.called == 0 ? "" : std::to_string(door.called);

@@ -11,11 +11,17 @@ SharedServices only(const Service& carried, const Service& opening) {
   return std::make_shared<Services>(1, entry);
 }
 
+void add_tcp_ports(Service& service, const std::vector<ServicePort>& ports) {
+  for (const ServicePort port : ports) {
+    if (port.is_tcp()) *std::ranges::find(service.ports, 0) = port.number;
+  }
+}
+
 }  // namespace
 
 Service opening_of(const ServiceSettings& settings) {
   Service opening{.ipv4 = settings.ipv4, .ipv6 = settings.ipv6};
-  std::ranges::copy(settings.ports, opening.ports);
+  add_tcp_ports(opening, settings.ports);
   return opening;
 }
 
@@ -27,7 +33,7 @@ InForce in_force(const SignedSet* set, const FleetConfig& config) {
 
   const Service opening = opening_of(*settings);
   Service service = opening;
-  std::ranges::copy(settings->removed_ports, std::begin(service.ports) + settings->ports.size());
+  add_tcp_ports(service, settings->removed_ports);
   return {service, opening, std::chrono::seconds(settings->drain_deadline_s), settings->mtu,
           set->services ? set->services : only(service, opening)};
 }

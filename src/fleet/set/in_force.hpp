@@ -12,7 +12,7 @@ struct InForce {
   Service opening;  // The same addresses, and only the ports that take new connections.
   Duration drain_deadline{};
   uint32_t mtu = 0;
-  SharedServices services;  // Never null. `service` and `opening` describe its first, the default service.
+  SharedServices services;  // Never null. `service` and `opening` have the TCP ports of its first, the default one.
 };
 
 [[nodiscard]] Service opening_of(const ServiceSettings& settings);

@@ -21,6 +21,9 @@ struct DoorShare {
   PoolDoor at;
 };
 
+// The door that a listener has at one of its service's addresses.
+[[nodiscard]] Door door_at(const Services& services, const Address& address, const ServiceListener& listener);
+
 // Those of every open listener, in the order of `services`, and with each door's together. A pool has room for
 // Service::max_ports listeners, and takes no part in any further ones.
 [[nodiscard]] std::vector<DoorShare> door_shares_of(const Services& services);

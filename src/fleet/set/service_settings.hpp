@@ -18,8 +18,8 @@ struct ServiceSettings {
   Address ipv6;
   uint32_t drain_deadline_s = FleetConfig().drain_deadline / 1s;
   uint16_t mtu = FleetConfig().mtu;
-  std::vector<uint16_t> ports;
-  std::vector<uint16_t> removed_ports;  // Their connections are still carried. The latest to be removed is last.
+  std::vector<ServicePort> ports;
+  std::vector<ServicePort> removed_ports;  // Their connections are still carried. The latest to be removed is last.
 
   friend bool operator==(const ServiceSettings&, const ServiceSettings&) = default;
 };

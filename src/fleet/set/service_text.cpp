@@ -6,6 +6,7 @@
 #include <set>
 
 #include "fleet/base/error.hpp"
+#include "fleet/base/text.hpp"
 #include "fleet/set/policy.hpp"
 
 namespace hover {
@@ -42,9 +43,9 @@ const char* to_string(ServiceStage stage) {
 }
 
 std::string ports_text(const ServiceEntry& service) {
-  std::vector<uint16_t> ports;
+  std::vector<ServicePort> ports;
   for (const ServiceListener& listener : service.listeners) {
-    if (listener.is_open) ports.push_back(listener.port);
+    if (listener.is_open) ports.push_back(listener.service_port());
   }
   return fmt::to_string(fmt::join(ports, " "));
 }
@@ -54,7 +55,7 @@ std::string pools_text(const ServiceEntry& service) {
   std::vector<std::string> by_port;
   for (const ServiceListener& listener : service.listeners) {
     if (!listener.is_open && service.stage == ServiceStage::open) continue;
-    by_port.push_back(fmt::format("{}: {}", listener.port, *splits.insert(split_text(listener.split)).first));
+    by_port.push_back(fmt::format("{}: {}", listener.service_port(), *splits.insert(split_text(listener.split)).first));
   }
   return splits.size() == 1 ? *splits.begin() : fmt::to_string(fmt::join(by_port, " / "));
 }

@@ -9,7 +9,7 @@ namespace hover {
 
 [[nodiscard]] const char* to_string(ServiceStage stage);
 
-// Its open ports, such as "443 8883".
+// Its open ports, such as "443 443/quic".
 [[nodiscard]] std::string ports_text(const ServiceEntry& service);
 // Where those ports lead, such as "chat" or "stable=95 canary=5". If they differ, each is named: "443: a / 8883: b".
 [[nodiscard]] std::string pools_text(const ServiceEntry& service);

@@ -9,7 +9,7 @@
 #include <string>
 #include <vector>
 
-#include "packet/address.hpp"
+#include "fleet/base/service_port.hpp"
 
 namespace hover {
 
@@ -38,6 +38,7 @@ struct ServiceListener {
   std::vector<PoolShare> split = {{std::string(default_name), 100}};
   Protocol protocol = Protocol::tcp;
 
+  [[nodiscard]] ServicePort service_port() const { return {port, protocol}; }
   friend bool operator==(const ServiceListener&, const ServiceListener&) = default;
 };
 

@@ -12,7 +12,7 @@ absl::flat_hash_set<uint64_t> shut_doors_of(const Services& services) {
   for (const ServiceEntry& service : services) {
     for (const ServiceListener& listener : service.listeners) {
       for (const Address& address : {service.ipv4, service.ipv6}) {
-        if (address && !listener.is_open)
+        if (address && !listener.is_open && listener.protocol == Protocol::tcp)
           doors.insert(door_key(called_at(by_default, address), listener.port, !address.is_ipv4()));
       }
     }

@@ -13,6 +13,7 @@ void for_each_held_door(const Services& services, const HeldAddresses& held, con
     for (const Address& address : {service.ipv4, service.ipv6}) {
       if (!held.contains(address)) continue;
       for (const ServiceListener& listener : service.listeners) {
+        if (listener.protocol != Protocol::tcp) continue;
         visit(service.stage, name_of_door(address, listener.port),
               door_key(held.called_at(address), listener.port, !address.is_ipv4()));
       }

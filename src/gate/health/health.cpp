@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "gate/udp/host.hpp"
+
 namespace hover {
 namespace {
 
@@ -16,6 +18,10 @@ constexpr uint32_t longest_trial = unattended_until_knock + waited_until_stuck +
 
 // A server that accepts one connection now and then stays out, and does not flap.
 constexpr uint32_t progress_until_trusted = waited_until_stuck + 2;
+
+bool has_udp_listener(Host& host, const Address& service, uint16_t port) {
+  return host.udp() != nullptr && host.udp()->listens(service, port);
+}
 
 }  // namespace
 
@@ -44,6 +50,12 @@ void Health::examine(std::span<const PoolDoor> doors, bool may_knock) {
   }
   for (uint32_t index = 0; index < doors_.size(); ++index) {
     Watched& watched = doors_[index];
+    if (watched.at.door.protocol != Protocol::tcp) {
+      watched.listener =
+          has_udp_listener(host_, watched.at.address, watched.at.door.port) ? Listener::ready : Listener::none;
+      watched.trial_left = 0;
+      continue;
+    }
     watch_queue(watched, may_knock);
     probe(watched, index);
     judge_trial(watched, may_knock);
@@ -191,8 +203,10 @@ GateFindings Health::findings(std::span<const ReadinessProbe> readiness_probes) 
   GateFindings found{.looks = looks_};
   found.is_on_trial = std::ranges::any_of(doors_, [](const Watched& one) { return one.trial_left != 0 && !one.ill(); });
   for (size_t index = 0; index < readiness_probes.size(); ++index) {
-    const auto& [address, port] = readiness_probes[index];
-    const bool has_listener = host_.queue(address, {address, 0, port}).listener != Listener::none;
+    const auto& [address, port, protocol] = readiness_probes[index];
+    const bool has_listener = protocol == Protocol::tcp
+                                  ? host_.queue(address, {address, 0, port}).listener != Listener::none
+                                  : has_udp_listener(host_, address, port);
     if (!has_listener || general_[address.is_ipv4() ? 0 : 1] == Ill::not_ready) found.unready |= 1U << index;
   }
   return found;

@@ -12,7 +12,7 @@ bool contains(const auto& range, const auto& value) { return std::ranges::count(
 uint64_t key_of(Door door) { return door_key(door.called, door.port, door.ipv6); }
 
 bool has_port(const ServiceEntry& service, uint16_t port) {
-  return std::ranges::count(service.listeners, port, &ServiceListener::port) != 0;
+  return std::ranges::count(service.listeners, ServicePort(port), &ServiceListener::service_port) != 0;
 }
 
 // The cache does not say at which address a handshake began, and one that it has lost may be as old as any.
@@ -115,6 +115,7 @@ void Tenancy::publish_doors() {
   std::vector<uint64_t> keys;
   is_settled_ = true;
   for (const auto& [door, address, index] : doors_) {
+    if (door.protocol != Protocol::tcp) continue;
     const bool is_defaults = door.called == 0 && has_port(services_->front(), door.port);
     const bool is_open = is_defaults ? by_default.has_port(door.port) : table_.is_open(key_of(door));
     if (!table_.holds(address) || (!is_open && !host_.has_address(address))) {

@@ -6,8 +6,18 @@
 #include "packet/balancer/paths/relay.hpp"
 #include "packet/balancer/tcp/stream.hpp"
 #include "packet/balancer/tcp/syn.hpp"
+#include "packet/balancer/udp/decide.hpp"
 
 namespace hover {
+
+template <typename View>
+HOVER_INLINE bool admits_fragment(const View& view, const Packet& packet) {
+  const uint64_t sender = packet.source.is_ipv4() ? packet.source.tail : packet.source.head;
+  const uint64_t share = bounded(remix(sender ^ view.tables().key.first) % Credits::sources, Credits::sources);
+  Credits& credits = view.credits();
+  return credits.fragments_by_source[share].spend() || credits.fragments.spend() ||
+         credits.fragments_by_address[bounded(packet.called % Credits::addresses, Credits::addresses)].spend();
+}
 
 // Decides a parsed packet that came by `label`'s leg. One from a router has the default label.
 template <typename View>
@@ -15,13 +25,7 @@ HOVER_INLINE Verdict decide_arrival(const View& view, const Arrival& arrival, La
   const Packet& packet = arrival.packet;
   const bool opens = packet.opens();  // Read once, so that a caller which knows it gets only the code for that case.
   if (packet.kind == PacketKind::fragment) {
-    const uint64_t sender = packet.source.is_ipv4() ? packet.source.tail : packet.source.head;
-    const uint64_t share = bounded(remix(sender ^ view.tables().key.first) % Credits::sources, Credits::sources);
-    Credits& credits = view.credits();
-    if (!credits.fragments_by_source[share].spend() && !credits.fragments.spend() &&
-        !credits.fragments_by_address[bounded(packet.called % Credits::addresses, Credits::addresses)].spend()) {
-      return Verdict::drop(Drop::over_budget);
-    }
+    if (!admits_fragment(view, packet)) return Verdict::drop(Drop::over_budget);
     return {.slow_task = label.leg == Leg::fragment ? SlowTask::gather_fragment : SlowTask::route_fragment};
   }
   if (label.leg == Leg::detour && opens) {
@@ -61,8 +65,9 @@ template <typename View>
 [[nodiscard]] HOVER_INLINE Verdict decide_packet(const View& view, const uint8_t* begin, const uint8_t* end,
                                                  Arrival& arrival, const Label& label = {}, const Screen& screen = {}) {
   const Drop fault = parse(begin, end, arrival.packet, Seek::except_in_syns);
-  if (fault != Drop::none) return Verdict::drop(fault);
-  if (!arrival.recognise(view.tables())) return Verdict::drop(Drop::not_service);
+  const UdpUse udp = fault == Drop::not_tcp ? read_udp(view.tables(), begin, end, arrival.packet) : UdpUse::unserved;
+  if (udp == UdpUse::unserved && fault != Drop::none) return Verdict::drop(fault);
+  if (udp == UdpUse::unserved && !arrival.recognise(view.tables())) return Verdict::drop(Drop::not_service);
   if (const Packet& packet = arrival.packet; is_screened(packet, label)) {
     Drop reason = screen.judge(view.tables().key, packet.source, packet.opens());
     if (reason == Drop::none && packet.kind == PacketKind::too_big)
@@ -70,6 +75,8 @@ template <typename View>
     if (reason != Drop::none) return Verdict::drop(reason);
   }
   arrival.complete(view.tables().key, label);
+  if (udp != UdpUse::unserved && arrival.packet.kind != PacketKind::fragment && label.leg != Leg::detour)
+    return decide_udp(view, begin, udp, arrival, label);
   arrival.direct(view.tables());
   Verdict verdict = decide_arrival(view, arrival, label);
   hand_to_deputy(view.tables(), arrival.hash, label, verdict);

@@ -13,6 +13,7 @@
 #include "packet/balancer/placement/doors.hpp"
 #include "packet/balancer/placement/moves.hpp"
 #include "packet/balancer/placement/recent_syns.hpp"
+#include "packet/balancer/udp/tables.hpp"
 #include "packet/claim.hpp"
 #include "packet/shared.hpp"
 #include "packet/tcp/cookie.hpp"
@@ -198,6 +199,7 @@ struct Tables {
   Sampler sampler;
   Tap tap;
   RouterProbes router_probes;
+  UdpTables udp;
 
   [[nodiscard]] HOVER_INLINE Sealing sealing(BackendId id) const {
     const uint64_t index = bounded(index_of(id), max_backends);

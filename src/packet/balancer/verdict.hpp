@@ -18,6 +18,7 @@ enum class SlowTask : uint8_t {
   route_fragment,      // Send it to the balancer that gathers its packet.
   gather_fragment,     // This is that balancer.
   relay_reply,         // The packet's own thread sends it on to its client.
+  udp_search,          // It is a datagram that several gates may own. Offer it to the next of them.
 };
 
 // A packet is forwarded if there is a `next_hop`, goes to the control thread if there is an `errand`, and is dropped

@@ -278,15 +278,16 @@ HOVER_INLINE bool has_waiting_sender(__sk_buff* buffer, uint32_t isn) {
          HOVER_FIELD(reinterpret_cast<const sock_common*>(request)->skc_node.pprev) != nullptr;
 }
 
+template <bpf_func_id lookup = BPF_FUNC_skc_lookup_tcp>
 HOVER_INLINE bpf_sock* look_up_socket(__sk_buff* buffer, const Address& service, const Flow& flow) {
   const uint64_t ports = __builtin_bswap32(flow.client_port << 16 | flow.service_port);
   const uint64_t this_namespace = BPF_F_CURRENT_NETNS;
   if (flow.client.is_ipv4()) {
     const uint64_t tuple[] = {flow.client.tail >> 32 | service.tail >> 32 << 32, ports};
-    return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv4, this_namespace, 0ULL);
+    return call<bpf_sock*>(lookup, buffer, tuple, sizeof bpf_sock_tuple::ipv4, this_namespace, 0ULL);
   }
   const uint64_t tuple[] = {flow.client.head, flow.client.tail, service.head, service.tail, ports};
-  return call<bpf_sock*>(BPF_FUNC_skc_lookup_tcp, buffer, tuple, sizeof bpf_sock_tuple::ipv6, this_namespace, 0ULL);
+  return call<bpf_sock*>(lookup, buffer, tuple, sizeof bpf_sock_tuple::ipv6, this_namespace, 0ULL);
 }
 
 // The flow's socket, or else its listener, or null. Release it.

@@ -53,7 +53,7 @@ class ReferralQueue {
   static constexpr Duration longest_wait = 1s;
   static constexpr size_t packets_per_flow = 8;
   static constexpr size_t flow_slots = 4'096;
-  static constexpr std::array<size_t, 10> turns = {0, 1, 3, 0, 1, 3, 0, 1, 2, 4};
+  static constexpr std::array<size_t, 13> turns = {0, 1, 3, 5, 0, 1, 3, 5, 0, 1, 2, 4, 5};
 
   struct Line {
     size_t room;  // In bytes.
@@ -86,6 +86,7 @@ class ReferralQueue {
   Line& line_for(const Referral& referral) {
     const auto& [slow_task, arrival, bytes] = referral;
     if (slow_task == SlowTask::message) return lines_[3];
+    if (slow_task == SlowTask::udp_search) return lines_[5];
     if (slow_task == SlowTask::handshake_lookup || slow_task == SlowTask::claimed_syn) return lines_[1];
     if (slow_task != SlowTask::reserved_lookup) return lines_[2];
     // A stamp that could not be followed is nearly always that of a backend which has left the set.
@@ -93,7 +94,7 @@ class ReferralQueue {
   }
 
   std::mutex mutex_;
-  std::array<Line, 5> lines_{Line{8 << 20}, Line{2 << 20}, Line{1 << 20}, Line{2 << 20}, Line{4 << 20}};
+  std::array<Line, 6> lines_{Line{8 << 20}, Line{2 << 20}, Line{1 << 20}, Line{2 << 20}, Line{4 << 20}, Line{8 << 20}};
   size_t turn_ = 0;
   size_t expired_ = 0;
   Doorbell doorbell_;

@@ -4,6 +4,7 @@
 #include "bpf/frame.hpp"
 #include "os/sockets/socket.hpp"
 #include "packet/balancer/ecn.hpp"
+#include "packet/balancer/udp/unwanted.hpp"
 
 namespace hover {
 namespace {
@@ -153,6 +154,7 @@ size_t SocketEngine::Worker::take_plain_packets() {
     const uint8_t* end = packet.data() + packet.size();
     const Verdict verdict =
         stale ? Verdict::drop(Drop::queue_full) : decide_packet(view_, packet.data(), end, arrival, {}, loan.screen);
+    if (verdict.reason == Drop::not_tcp) std::ignore = unwanted_credit(view_.tables().udp, packet.data(), end).spend();
     act(verdict, arrival, packet, plain_backlog_);
   }
   return count;

@@ -56,15 +56,31 @@ std::optional<uint32_t> number_in(const json::object& object, std::string_view n
   return number_from(object.at(name), name, least, most);
 }
 
-std::vector<uint16_t> ports_in(const json::object& object, std::string_view name) {
+std::vector<ServicePort> ports_in(const json::object& object, std::string_view name) {
   if (!object.contains(name)) return {};
   const json::array* list = object.at(name).if_array();
   if (list == nullptr || list->size() > Service::max_ports) {
     throw Error("{}: must be a list of up to {} ports", name, Service::max_ports);
   }
-  std::vector<uint16_t> ports;
-  for (const json::value& port : *list) ports.push_back(number_from(port, name, 1, UINT16_MAX));
+  std::vector<ServicePort> ports;
+  for (const json::value& port : *list) {
+    const auto parse = [&] { return parse_service_port(port.get_string()); };
+    ports.push_back(port.is_string() ? as_field(name, parse) : number_from(port, name, 1, UINT16_MAX));
+  }
   return ports;
+}
+
+json::array ports_json(std::span<const ServicePort> ports) {
+  json::array list;
+  for (const ServicePort port : ports)
+    port.is_tcp() ? list.emplace_back(port.number) : list.emplace_back(to_string(port));
+  return list;
+}
+
+json::object port_json(ServicePort port) {
+  json::object object{{"port", port.number}};
+  if (!port.is_tcp()) object["protocol"] = to_string(port.protocol);
+  return object;
 }
 
 std::optional<Address> address_in(const json::object& object, std::string_view name) {

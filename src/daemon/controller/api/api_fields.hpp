@@ -3,9 +3,11 @@
 
 #include <boost/json.hpp>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "fleet/base/error.hpp"
+#include "fleet/base/service_port.hpp"
 #include "packet/address.hpp"
 
 namespace hover {
@@ -21,7 +23,11 @@ void allow_only(const boost::json::object& object, const Names& names);
                                    uint32_t most);
 [[nodiscard]] std::optional<uint32_t> number_in(const boost::json::object& object, std::string_view name,
                                                 uint32_t least, uint32_t most);
-[[nodiscard]] std::vector<uint16_t> ports_in(const boost::json::object& object, std::string_view name);
+[[nodiscard]] std::vector<ServicePort> ports_in(const boost::json::object& object, std::string_view name);
+// What that reads: numbers for TCP, and otherwise strings such as "53/udp".
+[[nodiscard]] boost::json::array ports_json(std::span<const ServicePort> ports);
+// The start of an object about one port: `port`, and `protocol` unless that is TCP.
+[[nodiscard]] boost::json::object port_json(ServicePort port);
 // Null reads as the zero address.
 [[nodiscard]] std::optional<Address> address_in(const boost::json::object& object, std::string_view name);
 

@@ -9,6 +9,7 @@
 #include "control/health/door_watch.hpp"
 #include "control/health/service_view.hpp"
 #include "daemon/controller/api/api_endpoints.hpp"
+#include "daemon/controller/api/api_fields.hpp"
 #include "fleet/base/text.hpp"
 
 namespace hover {
@@ -65,8 +66,8 @@ json::value settings_json(const std::optional<ServiceSettings>& settings, const 
   const auto address = [](const Address& one) { return known_if(static_cast<bool>(one), to_string(one)); };
   return {{"ipv4", address(settings->ipv4)},
           {"ipv6", address(settings->ipv6)},
-          {"ports", json::value_from(settings->ports)},
-          {"removed_ports", json::value_from(settings->removed_ports)},
+          {"ports", ports_json(settings->ports)},
+          {"removed_ports", ports_json(settings->removed_ports)},
           {"drain_deadline_s", settings->drain_deadline_s},
           {"mtu", settings->mtu},
           {"balance", to_string(policy.balance)},
@@ -78,7 +79,11 @@ json::value settings_json(const std::optional<ServiceSettings>& settings, const 
 
 json::value text_json(const std::string& text) { return known_if(!text.empty(), text); }
 
-json::object door_json(Door door) { return {{"port", door.port}, {"family", door.ipv6 ? "ipv6" : "ipv4"}}; }
+json::object door_json(Door door) {
+  json::object object = port_json(door.service_port());
+  object["family"] = door.ipv6 ? "ipv6" : "ipv4";
+  return object;
+}
 
 json::object backend_json(const BackendView& view) {
   const auto ailment_json = [](const Ailment& ailment) {

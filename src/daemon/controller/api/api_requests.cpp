@@ -373,9 +373,10 @@ std::vector<Flow> parse_flows(const std::string& client, const std::string& port
   const uint32_t called = *service.*family == services.front().*family ? 0 : called_name(*service.*family);
   std::vector<Flow> flows;
   for (const ServiceListener& listener : service->listeners) {
-    if (wanted == 0 || listener.port == wanted) flows.push_back({from.client, from.client_port, listener.port, called});
+    if (listener.protocol == Protocol::tcp && (wanted == 0 || listener.port == wanted))
+      flows.push_back({from.client, from.client_port, listener.port, called});
   }
-  if (flows.empty()) throw Error("port: {} is not one of the service's ports", wanted);
+  if (flows.empty()) throw Error("port: {} is not one of the service's TCP ports", wanted);
   return flows;
 }
 

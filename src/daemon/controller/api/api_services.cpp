@@ -57,9 +57,11 @@ json::object listener_json(const ServiceListener& listener, const std::vector<Do
   for (const auto& [pool, parts] : listener.split) split[pool] = parts;
   size_t serving = listener.is_open ? max_backends : 0;
   for (const DoorView& one : doors) {
-    if (one.door.port == listener.port) serving = std::min(serving, one.serving);
+    if (one.door.service_port() == listener.service_port()) serving = std::min(serving, one.serving);
   }
-  return {{"port", listener.port}, {"open", listener.is_open}, {"split", std::move(split)}, {"serving", serving}};
+  json::object object = port_json(listener.service_port());
+  object.insert({{"open", listener.is_open}, {"split", std::move(split)}, {"serving", serving}});
+  return object;
 }
 
 json::object service_json(const ServiceView& view) {

@@ -6,6 +6,7 @@
 #include <linux/bpf.h>
 #include "daemon/gate/containers/endpoint_programs.hpp"
 #include "daemon/gate/host/preflight.hpp"
+#include "daemon/gate/udp/udp_maps.hpp"
 #include "embedded/closings_bpf.hpp"
 #include "embedded/gate_bpf.hpp"
 #include "gate/placement/held_addresses.hpp"
@@ -65,6 +66,10 @@ void prepare_first(BpfObject& object, GateLayout& layout, std::span<const uint32
   }
   object.set_value_size(GatePrograms::doors_map, sizeof(SideDoors));
   if (const auto doors = find_map(earlier, GatePrograms::doors_map)) object.reuse(GatePrograms::doors_map, *doors);
+  UdpMaps::prepare(object);
+  for (const char* name : {UdpMaps::state_map, UdpMaps::rows_map}) {
+    if (const auto map = find_map(earlier, name)) object.reuse(name, *map);
+  }
   object.set_value_size("local_map", sizeof(GateLocal));
   object.set_value_size("tap_map", sizeof(Tap));
   object.set_value_size("desk_map", desk_size);
@@ -86,7 +91,9 @@ std::shared_future<BpfObject> load_the_rest(const BpfObject& first, const GateLa
 }  // namespace
 
 GatePrograms::GatePrograms(uint32_t connections, std::span<const uint32_t> earlier)
-    : GatePrograms(nullptr, GateLayout::for_connections(connections), earlier) {}
+    : GatePrograms(nullptr, GateLayout::for_connections(connections), earlier) {
+  udp_ = std::make_unique<UdpMaps>(*this, *first_, connections);
+}
 
 GatePrograms::GatePrograms(const Slot& slot) : GatePrograms(&slot, slot.programs().layout(), {}) {}
 
@@ -150,11 +157,11 @@ void GatePrograms::look_through(std::vector<unsigned> devices) {
 }
 
 // A socket goes before a listener, and a listener before nothing.
-SocketQuestion GatePrograms::look(const Address& service, const Flow& flow) const {
+SocketQuestion GatePrograms::look(const SocketQuestion& asked) const {
   const std::shared_lock lock(devices_mutex_);
   std::optional<SocketQuestion> best;
   const auto ask = [&](unsigned device) {
-    SocketQuestion question{.service = service, .flow = flow};
+    SocketQuestion question = asked;
     if (!run_program(look_, {reinterpret_cast<uint8_t*>(&question), sizeof question}, device)) return;
     if (!best || question.socket.state != SocketState::none || best->socket.listener == Listener::none) best = question;
   };

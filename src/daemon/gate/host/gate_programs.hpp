@@ -6,6 +6,7 @@
 
 #include "bpf/gate/layout.hpp"
 #include "gate/notes.hpp"
+#include "gate/udp/host.hpp"
 #include "os/bpf.hpp"
 #include "os/files.hpp"
 #include "packet/gate/paths/reply_ways.hpp"
@@ -52,6 +53,7 @@ class GatePrograms {
   [[nodiscard]] ReplyWays& reply_ways() const { return *reinterpret_cast<ReplyWays*>(ways_.bytes().data()); }
   [[nodiscard]] Tap& tap() const { return *reinterpret_cast<Tap*>(tap_.bytes().data()); }
   [[nodiscard]] GateNotes& notes() const { return *reinterpret_cast<GateNotes*>(notes_.bytes().data()); }
+  [[nodiscard]] UdpHost* udp() const { return udp_.get(); }  // An endpoint has none.
   [[nodiscard]] int living_fd() const { return map_fd(living_map); }
   [[nodiscard]] bool is_loading() const;
   // See is_abandoned(). Call it once an earlier release's filters are replaced, since they may undo it.
@@ -61,7 +63,10 @@ class GatePrograms {
 
   // The devices by which clients' packets come in, since a server may bind its sockets to one. Any thread may call it.
   void look_through(std::vector<unsigned> devices);
-  [[nodiscard]] SocketQuestion look(const Address& service, const Flow& flow) const;
+  [[nodiscard]] SocketQuestion look(const SocketQuestion& asked) const;
+  [[nodiscard]] SocketQuestion look(const Address& service, const Flow& flow) const {
+    return look({.service = service, .flow = flow});
+  }
   // Answers each as look() would.
   void look_at_all(std::span<SocketQuestion> questions) const;
   // While the descriptor is open, TCP tells the programs how each socket of this thread's namespace closes.
@@ -97,6 +102,7 @@ class GatePrograms {
   std::vector<Notice> notices_;
   RingReader ring_;
   Bytes keepsake_;
+  std::unique_ptr<UdpHost> udp_;
 };
 
 }  // namespace hover

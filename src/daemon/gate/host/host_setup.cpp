@@ -1,8 +1,10 @@
 #include "daemon/gate/host/host_setup.hpp"
 
 #include <absl/cleanup/cleanup.h>
+#include <linux/if_tun.h>
 #include <net/if.h>
 #include <spdlog/spdlog.h>
+#include <sys/ioctl.h>
 
 #include "bpf/frame.hpp"
 #include "daemon/gate/host/source_checks.hpp"
@@ -237,6 +239,8 @@ uint32_t HostSetup::room() const {
 void HostSetup::open_device() {
   if (!device_ || if_nametoindex(gate_device) != programs_.local().own_device) {
     auto opened = std::make_unique<TunQueue>(gate_device, TunQueue::Lifetime::persistent);
+    // A server's batch of datagrams (UDP_SEGMENT) is otherwise refused, or lost as it is wrapped.
+    checked(ioctl(opened->fd(), TUNSETOFFLOAD, TUN_F_CSUM), "offload the checksums of the gate's device");
     programs_.local().own_device = device_index(gate_device);
     const std::scoped_lock lock(device_mutex_);
     device_.swap(opened);  // The old one is closed without the lock, since that too can take long.

@@ -18,6 +18,7 @@ class LinuxHost final : public Host {
   [[nodiscard]] SocketView socket(const Address& service, const Flow& flow) override;
   [[nodiscard]] std::vector<SocketView> sockets(std::span<const SocketName> names) override;
   [[nodiscard]] QueueView queue(const Address& service, const Flow& flow) override;
+  [[nodiscard]] UdpHost* udp() override { return programs_.udp(); }
   [[nodiscard]] GateNotes& notes() override { return programs_.notes(); }
   [[nodiscard]] Arrivals* arrivals() override {
     return host_setup_.has_mended() ? &programs_.local().arrivals : nullptr;

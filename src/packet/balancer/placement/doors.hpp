@@ -105,6 +105,10 @@ class DoorTable {
   HOVER_INLINE static uint64_t key_of(const Address& address, uint16_t port) {
     return key_of(called_name(address), !address.is_ipv4(), port);
   }
+  // The default service's UDP doors are in the table too.
+  HOVER_INLINE static uint64_t udp_key_of(const Address& address, uint16_t port) {
+    return key_of(called_name_in_udp(address), !address.is_ipv4(), port);
+  }
 
   [[nodiscard]] HOVER_INLINE uint32_t find(uint64_t key) const {
     const Shared<uint64_t>* cells = &cells_[bounded(home_of(key), homes)];

@@ -49,7 +49,8 @@ class TooBig {
                       ip_size + icmp_size);
     store16(icmp, ipv4 ? 3 << 8 | 4 : 2 << 8);
     store32(icmp + 4, room);
-    write_ip<ip_size>(icmp + 8, segment.source, segment.destination, protocol::tcp, segment.length);
+    write_ip<ip_size>(icmp + 8, segment.source, segment.destination,
+                      segment.kind == PacketKind::segment ? protocol::tcp : protocol::udp, segment.length);
     store32(icmp + 8 + ip_size, segment.source_port << 16 | segment.destination_port);
     store32(icmp + 12 + ip_size, segment.seq);
     // ICMPv6's checksum covers the addresses, which come just before it, and its length and protocol.

@@ -1,0 +1,108 @@
+"""What the tests of UDP and QUIC share."""
+
+import contextlib
+import json
+import select
+import socket
+import sys
+import threading
+from pathlib import Path
+
+from conftest import eventually
+from wire import BACKENDS
+
+NODES = [f"backend:{index}" for index in range(BACKENDS)]
+
+
+def await_served(wire, number, protocol, backends=BACKENDS):
+    def serving():
+        listeners = wire.lab.hover("service", "list")["services"][0]["listeners"]
+        return [one["serving"] for one in listeners if (one["port"], one.get("protocol")) == (number, protocol)]
+
+    eventually(lambda: serving() == [backends])
+
+
+def serve_echoes(wire, port, addresses):
+    """Adds a plain UDP port, with udp_server.py on every backend. Returns the servers."""
+    wire.lab.hover("settings", "--add-ports", f"{port}/udp")
+    script = Path(__file__).parent / "udp_server.py"
+    servers = [wire.lab.popen(node, sys.executable, "-S", script, str(port), *addresses) for node in NODES]
+    assert [server.stdout.readline() for server in servers] == ["ready\n"] * BACKENDS
+    await_served(wire, port, "udp")
+    return servers
+
+
+def dial(wire, port, count, ipv6=False):
+    """They are connected, so each hears only what comes from the service's address and port."""
+    clients = wire.sockets("phone", count, socket.AF_INET6 if ipv6 else socket.AF_INET, socket.SOCK_DGRAM)
+    for client in clients:
+        client.settimeout(0.3)
+        client.connect((wire.services[ipv6], port))
+    return clients
+
+
+def ask(client, data=b"hello"):
+    """Repeats it as a real client would, and returns the backend that answered and what it said."""
+    for _ in range(30):
+        client.send(data)
+        with contextlib.suppress(TimeoutError):
+            backend, answer = client.recv(65535).split(b" ", 1)
+            return backend.decode(), answer
+    raise AssertionError(f"{client.getsockname()} has no answer")
+
+
+class Nat:
+    """Stands between one client on the phones' host and the service, and can give it another public port."""
+
+    def __init__(self, wire, port, ipv6, spares=3):
+        [self.inside] = wire.sockets("phone", 1, socket.AF_INET, socket.SOCK_DGRAM)
+        self.inside.bind(("127.0.0.1", 0))
+        self.port = self.inside.getsockname()[1]
+        self.spares = dial(wire, port, 1 + spares, ipv6)
+        self.outsides = list(self.spares)
+        self.public_ports = {one.getsockname()[1] for one in self.spares}
+        self.replies = 0
+        self.long_headers = 0  # From a QUIC client, which sends them only as it connects.
+        self.outside = self.spares.pop()
+        self.over = False
+        self.thread = threading.Thread(target=self.carry)
+        self.thread.start()
+        wire.to_close.callback(self.close)
+
+    def rebind(self):
+        """The former port still passes replies, uncounted. A client that only waits for one would never send again."""
+        self.outside = self.spares.pop()
+
+    def carry(self):
+        client = None
+        while not self.over:
+            for ready in select.select([self.inside, *self.outsides], [], [], 0.05)[0]:
+                with contextlib.suppress(OSError):
+                    data, sender = ready.recvfrom(65535)
+                    if ready is self.inside:
+                        client = sender
+                        self.long_headers += data[0] >> 7
+                        self.outside.send(data)
+                    else:
+                        self.replies += ready is self.outside
+                        self.inside.sendto(data, client)
+
+    def close(self):
+        self.over = True
+        self.thread.join()
+
+
+def watch_servers(wire, port):
+    """Puts a stateful firewall on each backend. Returns a function that gives the clients' ports that each saw."""
+    for node in NODES:
+        wire.lab.exec(node, "nft", f"""table inet seen{port} {{
+            set ports {{ type inet_service; flags dynamic; }};
+            chain in {{ type filter hook input priority 0;
+                        udp dport {port} ct state new,established add @ports {{ udp sport }} accept;
+                        udp dport {port} drop; }}; }}""")
+
+    def seen_by(node):
+        listing = json.loads(wire.lab.exec(node, "nft", "-j", f"list set inet seen{port} ports").stdout)
+        return set(listing["nftables"][1]["set"].get("elem", []))
+
+    return lambda: {node: seen_by(node) for node in NODES}
