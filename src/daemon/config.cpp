@@ -115,7 +115,7 @@ void set_ports(FleetConfig& config, std::span<const ServicePort> ports) {
 }
 
 FleetConfig parse_config(const TomlValue& document) {
-  const TomlTable root = document.table({"service", "network", "sizes"});
+  const TomlTable root = document.table({"service", "network", "quic", "sizes"});
   FleetConfig config;
 
   if (const auto section = root.find("service")) {
@@ -135,6 +135,12 @@ FleetConfig parse_config(const TomlValue& document) {
     config.routers = node_list(*value, 0, FleetConfig::max_routers, taken);
   if (const auto value = network.find("mtu"))
     config.mtu = std::min<uint32_t>(value->integer(least_mtu, 65535), largest_mtu);
+
+  if (const auto section = root.find("quic")) {
+    const TomlTable quic = section->table({"server_id_at", "server_id_bytes"});
+    config.quic_server_id.at = quic.at("server_id_at").integer(0, IdBytes::longest - 1);
+    config.quic_server_id.bytes = quic.at("server_id_bytes").integer(1, IdBytes::longest - config.quic_server_id.at);
+  }
 
   if (const auto section = root.find("sizes")) {
     const TomlTable sizes = section->table({"tracked_connections", "fleet_connections", "backend_connections"});
@@ -167,6 +173,8 @@ std::string format_config(const FleetConfig& config) {
   text += fmt::format("\n[network]\nmtu = {}\ncontrollers = {}\nbalancers = {}\n", config.mtu,
                       format_nodes(config.controllers), format_nodes(config.balancers));
   if (!config.routers.empty()) text += fmt::format("routers = {}\n", format_nodes(config.routers));
+  if (const IdField field = config.quic_server_id; field.bytes != 0)
+    text += fmt::format("\n[quic]\nserver_id_at = {}\nserver_id_bytes = {}\n", field.at, field.bytes);
   return text + fmt::format("\n[sizes]\ntracked_connections = {}\nfleet_connections = {}\nbackend_connections = {}\n",
                             config.tracked_connections, config.fleet_connections, config.backend_connections);
 }

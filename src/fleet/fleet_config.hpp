@@ -6,6 +6,7 @@
 #include "fleet/base/time.hpp"
 #include "fleet/channel/crypto.hpp"
 #include "packet/hash.hpp"
+#include "packet/udp/quic.hpp"
 
 namespace hover {
 
@@ -31,6 +32,7 @@ struct FleetConfig {
   std::vector<Ipv4> balancers;  // Where to start looking. Any other node that proves that it has the keys is learnt.
   std::vector<Ipv4> routers;    // Those that speak IP in UDP. With none, packets come and go as plain IP.
   uint32_t mtu = 1500;          // Of the fleet's own network.
+  IdField quic_server_id;
 
   // These size a balancer's tables. Going past them costs lookups and flood resistance, never a connection.
   uint64_t tracked_connections = 500'000;

@@ -180,7 +180,7 @@ class Gate {
   Seals seals_;
   Claims claims_;
   SocketReader socket_reader_{view_, host_, claims_};
-  UdpFlows udp_{host_, claims_};
+  UdpFlows udp_{host_, claims_, member_.config().quic_server_id};
   SynAckRetries reminders_;
   Drain drain_;
   PacedClosing paced_;

@@ -101,6 +101,21 @@ TEST(QuicHeaders, AreToldApartInBothVersions) {
   EXPECT_EQ(kind_of(0x00, 1), QuicKind::one_rtt);
 }
 
+TEST(QuicHeaders, GiveAServersNumberFromAnyPlace) {
+  const FlowKey key{1, 2};
+  for (uint8_t at = 0; at < IdBytes::longest; ++at) {
+    for (uint8_t bytes = 1; at + bytes <= IdBytes::longest; ++bytes) {
+      for (uint32_t bit = 0; bit < 8 * IdBytes::longest; ++bit) {
+        std::array<uint8_t, IdBytes::longest> id{};
+        id.at(bit / 8) = 1 << bit % 8;
+        const IdField field{at, bytes};
+        ASSERT_EQ(IdBytes::at(id.data()).hash(key, field) != IdBytes{}.hash(key, field),
+                  bit / 8 >= at && bit / 8 < at + bytes);
+      }
+    }
+  }
+}
+
 TEST_F(UdpGate, TakesNoQuicPacketWithoutEvidence) {
   connect(1);
   EXPECT_FALSE(takes(2, {QuicKind::one_rtt, 99, long_ids}));

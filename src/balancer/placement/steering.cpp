@@ -182,6 +182,7 @@ void configure_tables(Tables& tables, const FleetConfig& config, const FlowKey& 
   tables.self = self;
   tables.tracking_buckets = layout.tracking_buckets;
   tables.claims.blocks = layout.claim_blocks;
+  tables.udp.id_field = config.quic_server_id;
   for (const Ipv4 router : config.routers) tables.trusted.add(router);
   for (const Ipv4 balancer : config.balancers) tables.trusted.add(balancer);
   install_settings(tables, in_force(nullptr, config));

@@ -73,6 +73,8 @@ UdpSearch::Steps UdpSearch::steps_for(const Arrival& arrival, const UdpTraits& t
   for (const Step& step : by_id) {
     if (is_mid_stream) steps.push_back({step.gate, Fit::short_id, true});
   }
+  if (const FlowHash server = traits.server(view_.tables()); server.bits != 0)
+    add_claimants(steps, server, Fit::short_id);
   if (is_mid_stream || !traits.is_quic) add_claimants(steps, arrival.hash, Fit::old_address);
   add_placements(steps, arrival, is_mid_stream ? 2 : syn_rounds, is_mid_stream ? Fit::fresh_address : Fit::none);
 

@@ -108,6 +108,8 @@ HOVER_INLINE int seek_claimed_id(const Frame& frame, const View& view, UdpCase& 
     claimed |= may_have_claimant(view, id) ? 1 : 0;
     asm volatile("" : "+r"(claimed));
   });
+  if (const FlowHash server = traits.server(view.tables()); server.bits != 0)
+    claimed |= may_have_claimant(view, server) ? 1 : 0;
   if (claimed != 0) one.is_claimed = true;
   return go_on;
 }

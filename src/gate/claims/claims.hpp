@@ -70,10 +70,6 @@ class Claims {
   void hold_key(FlowHash hash) { table_.hold(ClaimKey::of(hash)); }
   void release_key(FlowHash hash) { table_.release(ClaimKey::of(hash)); }
 
-  // Counted claims for what is no socket: a UDP flow, or a QUIC ID.
-  void hold(FlowHash hash) { log_.hold(Claim::exact(hash.high())); }
-  void release(FlowHash hash) { log_.release(Claim::exact(hash.high())); }
-
   // Whether this backend has or had a connection with this hash.
   [[nodiscard]] bool includes(FlowHash hash) const { return table_.find(hash).has_value(); }
   [[nodiscard]] bool is_open(const Flow& flow) const;

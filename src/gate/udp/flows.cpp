@@ -49,11 +49,13 @@ void UdpFlows::open(const PoolDoor& at) {
     port->address = at.address;
     port->called = at.door.called;
     port->id_length.set(0);
+    port->server.set(0);
     std::atomic_thread_fence(std::memory_order_release);
     port->number.set(at.door.port);
     state.ports_end.set(std::max<uint32_t>(state.ports_end.get(), port - state.ports + 1));
   }
   ports_in_use_ |= uint64_t{1} << (port - state.ports);
+  if (port->id_field != id_field_) port->id_field = id_field_;
   if (port->is_open.get() && port->is_quic.get() == (at.door.protocol == Protocol::quic)) return;
   port->is_quic.set(at.door.protocol == Protocol::quic);
   port->is_open.set(true);
@@ -62,6 +64,7 @@ void UdpFlows::open(const PoolDoor& at) {
 void UdpFlows::take_changes() {
   const UdpRows rows = udp_ != nullptr ? udp_->rows() : UdpRows{};
   if (rows.first == nullptr) return;
+  if (id_field_.bytes != 0) claim_servers(*rows.state);
   constexpr uint32_t bits = 64 * UdpState::change_words;
   const uint32_t now = now_s();
   for (uint32_t index = 0; index < std::min(UdpState::change_words, rows.state->rows / 64 + 1); ++index) {
@@ -73,6 +76,17 @@ void UdpFlows::take_changes() {
         read_row(rows, row, now);
     }
   }
+}
+
+void UdpFlows::claim_servers(UdpState& state) {
+  std::vector<uint64_t> servers;
+  for (UdpPort& port : ports_of(state)) {
+    if (must_close_) port.server.set(0);
+    if (const uint64_t server = port.server.get(); server != 0 && port.number.get() != 0) servers.push_back(server);
+  }
+  if (servers == servers_) return;
+  for (const uint64_t server : servers) claims_.hold_key({server});
+  for (const uint64_t server : std::exchange(servers_, servers)) claims_.release_key({server});
 }
 
 void UdpFlows::work() {

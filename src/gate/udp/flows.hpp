@@ -12,7 +12,8 @@ namespace hover {
 // keeps nothing that the next process cannot read from the table.
 class UdpFlows {
  public:
-  UdpFlows(Host& host, Claims& claims) : host_(host), udp_(host.udp()), claims_(claims) {}
+  UdpFlows(Host& host, Claims& claims, IdField id_field)
+      : host_(host), udp_(host.udp()), claims_(claims), id_field_(id_field) {}
 
   // `doors` are all of the pool's. A port that is no longer among them keeps its clients.
   void follow(std::span<const PoolDoor> doors);
@@ -43,6 +44,7 @@ class UdpFlows {
 
   [[nodiscard]] uint32_t now_s() const { return host_.clock_ms() / 1000; }
   void open(const PoolDoor& at);
+  void claim_servers(UdpState& state);
   void sweep(uint32_t rows);
   void end_pass();
   void read_row(const UdpRows& rows, uint32_t index, uint32_t now_s);
@@ -51,6 +53,8 @@ class UdpFlows {
   Host& host_;
   UdpHost* udp_;
   Claims& claims_;
+  IdField id_field_;
+  std::vector<uint64_t> servers_;  // The UdpPort::server values that are claimed.
   absl::flat_hash_map<UdpPlace, Held> held_;
   std::vector<uint8_t> held_ways_;  // By row: a bit for each record that is in `held_`.
   double unproven_claims_ = 0;      // How many more may be made.

@@ -11,7 +11,7 @@ namespace hover {
 enum class Fit : uint8_t {
   none,
   old_address,    // A NAT may have given that port to another client since.
-  short_id,       // A QUIC ID from a new address, and too short to rule out chance.
+  short_id,       // A QUIC ID from a new address, of which too few bytes are known to rule out chance.
   fresh_address,  // It was used within the last 20 s.
   sure,           // A long ID, or an ID with its address.
 };

@@ -7,6 +7,14 @@
 
 namespace hover {
 
+// The bytes of its connection IDs in which a server writes its own number, as with QUIC-LB's plain form.
+struct IdField {
+  uint8_t at = 0;
+  uint8_t bytes = 0;  // Zero if servers write none.
+
+  bool operator==(const IdField&) const = default;
+};
+
 // A connection ID, with whatever follows it.
 struct IdBytes {
   static constexpr uint32_t longest = 20;
@@ -30,6 +38,19 @@ struct IdBytes {
       const uint32_t left = length - 8 * place;
       bits = remix(bits ^ (left < 8 ? words[place] & ((uint64_t{1} << 8 * left) - 1) : words[place])) + key.second;
       if (left <= 8) break;
+    }
+    return bits | 1;
+  }
+
+  // Likewise for the server's number alone.
+  [[nodiscard]] HOVER_INLINE uint64_t hash(const FlowKey& key, IdField field) const {
+    if (field.bytes == 0) return 0;
+    const uint64_t chosen = ((uint64_t{1} << field.bytes % 32) - 1) << field.at % 32;  // A bit for each byte.
+    uint64_t bits = key.first;
+    for (uint32_t place = 0; place < 3; ++place) {
+      const uint64_t spread = (chosen >> 8 * place & 0xff) * 0x0101'0101'0101'0101 & 0x8040'2010'0804'0201;
+      const uint64_t mask = ((spread + 0x7f7f'7f7f'7f7f'7f7f) >> 7 & 0x0101'0101'0101'0101) * 0xff;
+      bits = remix(bits ^ (words[place] & mask)) + key.second;
     }
     return bits | 1;
   }

@@ -54,6 +54,11 @@ struct UdpTraits {
       if ((lengths >> length & 1) != 0) visit(FlowHash{quic.id.hash(tables.key, length)}, length);
     }
   }
+
+  // The hash that its server's gate claims, or zero. A client makes up the ID of its first packets.
+  [[nodiscard]] HOVER_INLINE FlowHash server(const Tables& tables) const {
+    return {is_quic && !quic.opens() ? quic.id.hash(tables.key, tables.udp.id_field) : 0};
+  }
 };
 
 // `is_last` says that the gate is to drop the datagram instead of bouncing it.
@@ -120,6 +125,8 @@ inline Verdict decide_udp(const TableView& view, const uint8_t* begin, UdpUse us
   bool is_claimed = tracked.slow_task != SlowTask::none || may_have_claimant(view, arrival.hash);
   traits.for_each_id(view.tables(),
                      [&](FlowHash id, uint32_t /*length*/) { is_claimed |= may_have_claimant(view, id); });
+  if (const FlowHash server = traits.server(view.tables()); server.bits != 0)
+    is_claimed |= may_have_claimant(view, server);
   const Verdict placed = place_syn(view.tables(), arrival);
   const auto has_other = [&](const RecentTable& table) { return has_other_choice(view.tables(), arrival.hash, table, placed); };
   return place_udp(view, Engine::sockets, arrival.hash, placed, traits.may_open, is_claimed,

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "packet/balancer/placement/doors.hpp"
+#include "packet/udp/quic.hpp"
 
 namespace hover {
 
@@ -10,6 +11,7 @@ struct UdpTables {
 
   Shared<bool> has_ports;
   Shared<uint32_t> id_lengths;  // A bit for each length that some server's QUIC IDs have.
+  IdField id_field;
   Shared<bool> is_quic[DoorTable::numbers];
   Shared<bool> is_lost[max_backends];  // It has been out of reach for so long that its plain flows are given up.
   alignas(64) Credit searches[2];      // By Engine: datagrams that go to the control thread.

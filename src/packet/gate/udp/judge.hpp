@@ -12,7 +12,8 @@ namespace hover {
 // What the judgement needs of a datagram, in either direction.
 struct UdpSubject {
   FlowHash flow;
-  uint64_t id = 0;  // IdBytes::hash().
+  uint64_t id = 0;      // IdBytes::hash().
+  uint64_t server = 0;  // Likewise, of its IdField.
   uint8_t id_length = 0;
   QuicKind kind = QuicKind::invalid;
   uint8_t port = 0;  // As in UdpRecord.
@@ -24,6 +25,7 @@ struct UdpSubject {
     kind = header.kind;
     id_length = header.length_or(at.id_length.get());
     id = header.id.hash(key, id_length);
+    server = at.id_field.at + at.id_field.bytes <= id_length ? header.id.hash(key, at.id_field) : 0;
   }
 };
 
@@ -62,8 +64,8 @@ HOVER_INLINE void note_id(const Table& table, UdpPlace place, UdpRecord& record,
 // The server has sent to a spare address, so the connection has moved there. Each connection has one address that is
 // not spare, so one real client cannot fill the table.
 template <typename Table>
-HOVER_INLINE void take_over(const Table& table, UdpPlace place, UdpRecord& record) {
-  Rank rank = Rank::unproven;
+HOVER_INLINE void take_over(const Table& table, UdpPlace place, UdpRecord& record, const UdpPort& port) {
+  Rank rank = port.id_field.bytes != 0 ? Rank::unknown : Rank::unproven;  // Anyone can copy a server's number.
   for (const auto& id : record.ids) {
     const UdpPlace former_place = table.find_by_id(id.get());
     UdpRecord* former = table.record(former_place);
@@ -135,16 +137,21 @@ template <typename Table>
 
   Fit fit = answer == Mark::id ? Fit::sure : by_address;
   if (knows_id) fit = in.id_length >= IdBytes::least_sure || fit != Fit::none ? Fit::sure : Fit::short_id;
+  const UdpPort& port = table.rows.state->ports[bounded(in.port % UdpState::max_ports, UdpState::max_ports)];
+  const bool has_moved = fit < Fit::short_id && in.server != 0 && in.server == port.server.get();
+  if (has_moved) fit = Fit::short_id;
   if (fit == Fit::none || fit < in.least) return false;
 
   if (record == nullptr) {
-    place = table.make(table.find_room(in.flow), in.flow, in.port, knows_id ? Rank::spare : Rank::unproven);
+    place =
+        table.make(table.find_room(in.flow), in.flow, in.port, knows_id || has_moved ? Rank::spare : Rank::unproven);
     if ((record = table.record(place)) == nullptr) return true;
   }
   record->heard_s.set(table.now_s);
   note_id(table, place, *record, in.id);
   if (!knows_id) table.index(in.id, place);
   if (answer == Mark::none) return true;
+  if (record->rank.get() == Rank::unknown) record->rank.set(Rank::unproven);
   // Only a real client can echo the server's ID. quic-go may have gone on to another already, which it got encrypted.
   if (answer == Mark::id) prove(table, place, *record);
   record->active_s.set(table.now_s);
@@ -175,6 +182,7 @@ HOVER_INLINE void note_udp_reply(const Table& table, const UdpSubject& out, UdpP
       table.add_mark(MarkStage::begun, out.flow, out.id, out.port);
     } else if (has_long_header) {
       set_if_other(port.id_length, out.id_length);
+      set_if_other(port.server, out.server);
       // Some servers keep the ID that the client made up, and an echo of that proves nothing.
       if (record == nullptr || out.id == 0 || !record->lists(out.id))
         table.add_mark(MarkStage::answered, out.flow, begun == Mark::id ? 0 : out.id, out.port);
@@ -189,8 +197,8 @@ HOVER_INLINE void note_udp_reply(const Table& table, const UdpSubject& out, UdpP
   if (record->rank.get() == Rank::proven || !record->is_quic()) [[likely]]
     return;
   if (record->rank.get() == Rank::spare) {
-    take_over(table, place, *record);
-  } else if (table.now_s >= record->made_s.get() + HandshakeMarks::lifetime_s) {
+    take_over(table, place, *record, port);
+  } else if (record->rank.get() == Rank::unproven && table.now_s >= record->made_s.get() + HandshakeMarks::lifetime_s) {
     prove(table, place, *record);  // The server would have given a fake's handshake up by now.
   }
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "packet/shared.hpp"
+#include "packet/udp/quic.hpp"
 
 namespace hover {
 
@@ -16,6 +17,8 @@ struct UdpPort {
   Shared<bool> is_quic;
   Shared<bool> is_open;
   Shared<uint8_t> id_length;  // Of the last ID that the server gave out in a handshake.
+  IdField id_field;
+  Shared<uint64_t> server;    // The hash of that field in that ID.
   Shared<uint32_t> marked_s;  // When a handshake was last noted.
 
   // How a record names this port, which is at `place`.

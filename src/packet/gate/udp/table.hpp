@@ -16,6 +16,7 @@ struct UdpRecord {
 
   enum class Rank : uint8_t {
     spare,     // A QUIC connection's address, but not the one that its server last sent to.
+    unknown,   // The server has sent to it, but no other record had its connection. It is never proven.
     unproven,  // It may be a fake.
     proven,    // Nothing evicts it until it is idle.
   };
