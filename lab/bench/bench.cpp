@@ -87,7 +87,8 @@ class Bench {
             {"veth", &Bench::time_veth},        {"sockets", &Bench::time_sockets},
             {"memory", &Bench::measure_memory}, {"waits", &Bench::measure_waits},
             {"gate", &Bench::measure_gate},     {"backend", &Bench::time_backends},
-            {"upload", &Bench::time_uploads},   {"whole-path", &Bench::time_whole_path}};
+            {"upload", &Bench::time_uploads},   {"whole-path", &Bench::time_whole_path},
+            {"quic", &Bench::time_quic}};
   }
 
   // The report is written after each group, so that an interrupt or an error loses only the one in hand.
@@ -307,6 +308,30 @@ class Bench {
       }
       race(row, fmt::format("ns for {}", work.unit).c_str(), entrants);
     }
+  }
+
+  void time_quic() {
+    Workload quic(Work::quic, one_balancers_flows, 0);
+    Workload tcp(Work::tracked, one_balancers_flows, 0);
+    const std::array<ShippedProgram, 2> programs{ShippedProgram(quic), ShippedProgram(tcp)};
+    const auto timer = [&](const ShippedProgram& program, Workload& workload) {
+      return [&] {
+        return Contender(Contender::Kind::windhover, program.program_fd(), workload).time_packets(packets_per_round);
+      };
+    };
+    on_first_cpu([&] {
+      race("quic", "ns a packet", {{"windhover", timer(programs[0], quic)}, {"tracked_tcp", timer(programs[1], tcp)}});
+      const auto setup = [&](TimedBackend::Front front, const std::filesystem::path& hover) {
+        return TimedBackend::Setup{front,         hover,         false, options_.quick ? 1000U : 10'000U,
+                                   cpus_.front(), cpus_.front(), true};
+      };
+      TimedBackend gated(setup(TimedBackend::Front::gate, program_path("hover")));
+      TimedBackend bare(setup(TimedBackend::Front::decapsulator, {}));
+      wait_its_turn();
+      const TimedBackend::Work work = TimedBackend::quic_work();
+      race("path_quic", fmt::format("ns for {}", work.unit).c_str(),
+           {{"windhover", [&] { return gated.measure(work); }}, {"decapsulator", [&] { return bare.measure(work); }}});
+    });
   }
 
   // A quick run has fleets only if their groups are named, and then small ones.

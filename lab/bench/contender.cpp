@@ -38,6 +38,7 @@ double Contender::time_packets(uint32_t packets) {
   std::vector<Draw> draws(packets);
   std::ranges::generate(draws, [&] { return next(); });
   Frames frames(workload_.work() == Work::syn_flood ? tcp::syn : tcp::ack, kind_ == Kind::stateless);
+  if (workload_.work() == Work::quic) frames = Frames::of_quic();
   const bool answer_is_known = kind_ == Kind::other ? !chosen_.empty() : kind_ != Kind::noop;
 
   const Instant began = now();

@@ -37,12 +37,22 @@ Frames::Frames(uint8_t tcp_flags, bool names_server) : names_server_(names_serve
   for (uint8_t bits = 0; bits < Shape::count; ++bits) frames_.at(bits) = build_frame({bits}, tcp_flags, names_server);
 }
 
+Frames Frames::of_quic() {
+  Frames frames(0);
+  uint8_t* ip = &frames.frames_[0][ethernet_size];
+  ip[9] = protocol::udp;
+  store32(ip + 24, (frame_size - ethernet_size - 20) << 16);
+  ip[28] = 0x40;
+  return frames;
+}
+
 const Bytes& Frames::of(const Draw& draw) {
   Bytes& frame = frames_.at(draw.shape.bits);
   const Address client = flow_of(draw).client;
   uint8_t* tcp = &frame[ethernet_size + (client.is_ipv4() ? 20 : 40)];
   std::copy_n(client.data(), client.size(), tcp - size_t{2} * client.size());
   store16(tcp, draw.port);
+  if (client.is_ipv4() && frame[ethernet_size + 9] == protocol::udp) return frame;
   store32(tcp + 4, draw.seq);
   if (!draw.shape.has(Shape::no_timestamp)) store32(tcp + 28, draw.echo);
   uint8_t* payload = tcp + size_t{4} * (tcp[12] >> 4);

@@ -24,6 +24,9 @@ class Frames {
   // With `names_server`, each ends with the TCP option that Katran's stateless mode reads: the backend's id plus one.
   explicit Frames(uint8_t tcp_flags, bool names_server = false);
 
+  // Each is an IPv4 datagram with a short header, of the usual frame's size.
+  [[nodiscard]] static Frames of_quic();
+
   // It is good until the next call.
   [[nodiscard]] const Bytes& of(const Draw& draw);
 

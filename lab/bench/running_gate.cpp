@@ -31,9 +31,9 @@ Fd listen_for_clients() {
 }
 
 // In a mount namespace of its own, what the gate pins ends with it.
-RunningGate::RunningGate(const std::filesystem::path& hover, const std::string& device, bool with_ipv6)
+RunningGate::RunningGate(const std::filesystem::path& hover, const std::string& device, bool with_ipv6, bool with_quic)
     : folder_(std::filesystem::temp_directory_path() / fmt::format("hover-bench-{:x}", random_seed())),
-      keys_(make_fleet(hover, with_ipv6)),
+      keys_(make_fleet(hover, with_ipv6, with_quic)),
       channel_(balancer, keys_.control, random_seed()),
       exchange_(channel_, keys_.set),
       gate_(
@@ -82,13 +82,14 @@ void RunningGate::handle_message(Ipv4 source, ByteView datagram, Instant /*now*/
   }
 }
 
-NodeKeys RunningGate::make_fleet(const std::filesystem::path& hover, bool with_ipv6) const {
-  std::vector<std::string> command{hover,           "init",
-                                   "--dir",         folder_,
-                                   "--ipv4",        to_string(service),
-                                   "--ports",       std::to_string(port),
-                                   "--controllers", "10.2.0.3",
-                                   "--balancers",   fmt::format("{},{}", balancer, far_balancer)};
+NodeKeys RunningGate::make_fleet(const std::filesystem::path& hover, bool with_ipv6, bool with_quic) const {
+  std::vector<std::string> command{
+      hover,           "init",
+      "--dir",         folder_,
+      "--ipv4",        to_string(service),
+      "--ports",       with_quic ? fmt::format("{},{}/quic", port, quic_port) : std::to_string(port),
+      "--controllers", "10.2.0.3",
+      "--balancers",   fmt::format("{},{}", balancer, far_balancer)};
   if (with_ipv6) command.insert(command.end(), {"--ipv6", to_string(service_ipv6)});
   run_tool(command);
   return load_node_keys(KeyFolder(config()));

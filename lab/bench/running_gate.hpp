@@ -15,6 +15,7 @@ inline constexpr Ipv4 far_balancer{0x0a02'00fe};  // On another host, so bounces
 inline constexpr Ipv4 service{0xc000'020a};
 inline constexpr Address service_ipv6{0xb80d'0120, 0x10ULL << 56};  // 2001:db8::10
 inline constexpr uint16_t port = 5222;
+inline constexpr uint16_t quic_port = 443;
 inline constexpr const char* link_address = "02:00:00:00:00:01";  // Of every device.
 
 // Gives the backend's `device` its address and routes. A bare kernel gets the service's address too.
@@ -26,7 +27,8 @@ void set_up_backend(const NetNamespace& network, const std::string& device, bool
 // A gate in the calling thread's namespace, and as much of a balancer as it needs to take connections.
 class RunningGate {
  public:
-  RunningGate(const std::filesystem::path& hover, const std::string& device, bool with_ipv6 = false);
+  RunningGate(const std::filesystem::path& hover, const std::string& device, bool with_ipv6 = false,
+              bool with_quic = false);
   RunningGate(const RunningGate&) = delete;
   ~RunningGate();
 
@@ -41,7 +43,7 @@ class RunningGate {
 
  private:
   [[nodiscard]] std::filesystem::path config() const { return folder_ / "fleet.toml"; }
-  [[nodiscard]] NodeKeys make_fleet(const std::filesystem::path& hover, bool with_ipv6) const;
+  [[nodiscard]] NodeKeys make_fleet(const std::filesystem::path& hover, bool with_ipv6, bool with_quic) const;
 
   std::filesystem::path folder_;
   NodeKeys keys_;

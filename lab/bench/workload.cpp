@@ -52,8 +52,8 @@ void claim_buckets(const BuiltTable& table, std::mt19937_64& random, ClaimStore&
 Workload::Workload(Work work, uint32_t flows, double zipf) : work_(work), zipf_(zipf) {
   config_.service = bench_service();
   config_.routers = {router};
-  if (work == Work::tracked)
-    config_.tracked_connections = std::max<uint64_t>(config_.tracked_connections, flows * 2ULL);
+  const bool is_all_tracked = work == Work::tracked || work == Work::quic;
+  if (is_all_tracked) config_.tracked_connections = std::max<uint64_t>(config_.tracked_connections, flows * 2ULL);
   for (uint32_t i = 0; i < backends; ++i) set_.set.backends.push_back({backend_id(i), {first_backend.value + i}});
   set_.version = {1, 1};
   table_ = build_table(set_);
@@ -64,7 +64,7 @@ Workload::Workload(Work work, uint32_t flows, double zipf) : work_(work), zipf_(
     flow.backend = set_.set.backends[random_() % backends].address;
     flows_.push_back(flow);
   }
-  if (work == Work::tracked) return;
+  if (is_all_tracked) return;
   if (is_mix()) mix_flows();
   Quota foreign(work == Work::mix_foreign ? 0.01 : 0);
   for (size_t rank = 0; rank < flows_.size(); ++rank) {
@@ -110,6 +110,7 @@ void Workload::fill(const TableView& view) {
   claim_buckets(table_, random_, store);
   const ClaimIndex claims(view);
 
+  if (work_ == Work::quic) return track_quic(view);
   const auto look_up = [&](const Draw& flow) {
     track(view, claims, hash_of(flow), Tracked::make(hash_of(flow), numbers_of(flow), id_of(flow.backend)));
   };
@@ -123,6 +124,18 @@ void Workload::fill(const TableView& view) {
   std::erase_if(flows_, [&](const Draw& flow) {
     const Tracked entry = find_tracked(view, hash_of(flow), numbers_of(flow));
     return !entry || entry.backend() != id_of(flow.backend);
+  });
+}
+
+void Workload::track_quic(const TableView& view) {
+  constexpr uint32_t door = DoorTable::numbers - 2;
+  Tables& tables = view.tables();
+  std::ignore = tables.doors.put(DoorTable::udp_key_of(config_.service.ipv4, service_port), door);
+  tables.udp.is_quic[door].set(true);
+  tables.udp.has_ports.set(true);
+  for (const Draw& flow : flows_) track_flow(view, hash_of(flow), id_of(flow.backend));
+  std::erase_if(flows_, [&](const Draw& flow) {
+    return find_tracked_flow(view, hash_of(flow)).backend() != id_of(flow.backend);
   });
 }
 
@@ -172,6 +185,10 @@ Draw Workload::random_client() {
           .port = static_cast<uint16_t>(bits >> 32)};
 }
 
-FlowHash Workload::hash_of(const Draw& draw) const { return hash_flow(key_, flow_of(draw)); }
+FlowHash Workload::hash_of(const Draw& draw) const {
+  Flow flow = flow_of(draw);
+  if (work_ == Work::quic) flow.called = called_name_in_udp(config_.service.ipv4);
+  return hash_flow(key_, flow);
+}
 
 }  // namespace hover::lab

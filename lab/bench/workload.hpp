@@ -13,6 +13,7 @@ enum class Work : uint8_t {
   tracked,
   mix,  // Half IPv6, and 8% of the flows without timestamps. Of the packets 6% are bare keepalives, and 2% have SACKs.
   mix_foreign,  // The same, and 1% of the flows echo timestamps that are not stamps.
+  quic,         // Short headers, of flows that are tracked.
   syn_flood,
   ack_flood,
 };
@@ -52,6 +53,7 @@ class Workload {
   [[nodiscard]] bool chance(double share) { return std::bernoulli_distribution(share)(random_); }
   [[nodiscard]] double weight_of(size_t rank) const;  // In proportion to that flow's packets.
   void mix_flows();
+  void track_quic(const TableView& view);
   [[nodiscard]] Draw random_client();
   [[nodiscard]] FlowHash hash_of(const Draw& draw) const;
 

@@ -31,9 +31,9 @@ struct Settings {
   bool sick_paths = false;  // The same, with links that lose only some packets.
   bool services = false;    // Two services share two pools, with lists, caps, zones and blocks.
   bool endpoints = false;
-  bool moves = false;       // Servers move sockets with TCP_REPAIR.
-  bool deaths = false;      // Hosts always crash, and are often removed by force.
-  bool udp = false;         // Clients of QUIC and of plain UDP call too.
+  bool moves = false;   // Servers move sockets with TCP_REPAIR.
+  bool deaths = false;  // Hosts always crash, and are often removed by force.
+  bool udp = false;     // Clients of QUIC and of plain UDP call too.
   bool trace = false;
 };
 

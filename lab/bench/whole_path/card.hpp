@@ -7,6 +7,8 @@ namespace hover::lab {
 
 // The headers of a frame that the backend sent. A bounce has no flags.
 struct SentFrame {
+  static constexpr uint8_t datagram = 0xff;  // The flags of a reply from QUIC's port.
+
   uint32_t serial;  // Written last.
   uint32_t client;  // The last four bytes of its address.
   uint32_t seq, ack, timestamp, payload;

@@ -4,24 +4,49 @@
 #include <sys/epoll.h>
 #include <unistd.h>
 
-#include <vector>
-
+#include "lab/bench/running_gate.hpp"
 #include "os/sockets/socket.hpp"
 
 namespace hover::lab {
+namespace {
+
+// The gate has yet to give the host this address.
+Fd bind_datagrams(const Address& address) {
+  Fd bound(checked(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a UDP socket"));
+  set_option(bound.get(), IPPROTO_IP, IP_FREEBIND, 1);
+  const sockaddr_in6 name{
+      .sin6_family = AF_INET6, .sin6_port = htons(site::quic_port), .sin6_addr = std::bit_cast<in6_addr>(address)};
+  checked(bind(bound.get(), reinterpret_cast<const sockaddr*>(&name), sizeof name), "bind the QUIC server");
+  return bound;
+}
+
+void echo_datagrams(int fd, std::span<uint8_t> buffer) {
+  for (sockaddr_in6 client{};;) {
+    auto* name = reinterpret_cast<sockaddr*>(&client);
+    socklen_t name_size = sizeof client;
+    const ssize_t size = recvfrom(fd, buffer.data(), buffer.size(), 0, name, &name_size);
+    if (size < 0) return;
+    sendto(fd, buffer.data(), size, 0, name, name_size);
+  }
+}
+
+}  // namespace
 
 void wait_its_turn(pid_t thread) {
   const sched_param none{};
   checked(sched_setscheduler(thread, SCHED_BATCH, &none), "set a thread's policy");
 }
 
-ChatServer::ChatServer(uint16_t port)
+ChatServer::ChatServer(uint16_t port, bool with_quic)
     : listener_(checked(socket(AF_INET6, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0), "open a TCP socket")) {
   set_option(listener_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(listener_.get(), SOL_SOCKET, SO_SNDTIMEO, timeval{.tv_sec = 10});
   const sockaddr_in6 any{.sin6_family = AF_INET6, .sin6_port = htons(port)};
   checked(bind(listener_.get(), reinterpret_cast<const sockaddr*>(&any), sizeof any), "bind the server");
   checked(listen(listener_.get(), SOMAXCONN), "listen");
+  for (const Address& address : {Address::of(site::service), site::service_ipv6}) {
+    if (with_quic) datagrams_.push_back(bind_datagrams(address));
+  }
   thread_ = std::jthread([this] { serve(); });
 }
 
@@ -43,13 +68,14 @@ void ChatServer::serve() {
     epoll_ctl(poller.get(), EPOLL_CTL_ADD, fd, &event);
   };
   watch(listener_.get());
+  for (const Fd& bound : datagrams_) watch(bound.get());
   std::vector<uint8_t> buffer(1 << 17);
   for (std::array<epoll_event, 64> events{};;) {
     const int count = epoll_wait(poller.get(), events.data(), events.size(), -1);
     for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
       const int fd = event.data.fd;
       if (fd != listener_.get()) {
-        answer(fd, buffer);
+        std::ranges::count(datagrams_, fd, &Fd::get) != 0 ? echo_datagrams(fd, buffer) : answer(fd, buffer);
         continue;
       }
       if ((event.events & EPOLLHUP) != 0) return;

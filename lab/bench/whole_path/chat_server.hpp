@@ -3,6 +3,7 @@
 #include <atomic>
 #include <span>
 #include <thread>
+#include <vector>
 
 #include "os/fd.hpp"
 
@@ -19,7 +20,8 @@ class ChatServer {
   // Every byte of a message says what it asks for.
   enum class Request : uint8_t { nothing, echo, two_echoes, download, upload };
 
-  explicit ChatServer(uint16_t port);
+  // With QUIC it also echoes the datagrams that come to site::quic_port.
+  ChatServer(uint16_t port, bool with_quic);
   ChatServer(const ChatServer&) = delete;
   ~ChatServer();
 
@@ -31,6 +33,7 @@ class ChatServer {
   void answer(int client, std::span<uint8_t> buffer);
 
   Fd listener_;
+  std::vector<Fd> datagrams_;
   std::atomic<uint64_t> uploaded_ = 0;
   std::jthread thread_;
 };

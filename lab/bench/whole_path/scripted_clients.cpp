@@ -6,6 +6,7 @@
 #include "os/sockets/socket.hpp"
 #include "os/wait.hpp"
 #include "packet/tcp/stamp.hpp"
+#include "packet/udp/offer.hpp"
 
 namespace hover::lab {
 namespace {
@@ -22,18 +23,18 @@ Flow flow_of_client(uint32_t id) {
   return {id % 2 == 0 ? Address::of({first_client + id}) : ipv6, static_cast<uint16_t>(remix(id) | 0x8000), port};
 }
 
-// Returns where the TCP header goes.
-uint8_t* write_ip_header(uint8_t* ip, const Address& client, uint32_t tcp_size) {
+// Returns where the next header goes.
+uint8_t* write_ip_header(uint8_t* ip, const Address& client, uint8_t protocol, uint32_t size) {
   const Address to = client.is_ipv4() ? Address::of(service) : service_ipv6;
   uint8_t* end = std::copy_n(to.data(), to.size(), std::copy_n(client.data(), to.size(), ip + (to.is_ipv4() ? 12 : 8)));
   if (to.is_ipv4()) {
-    store32(ip, 0x4500'0014 + tcp_size);
+    store32(ip, 0x4500'0014 + size);
     store32(ip + 4, 0x4000);  // Don't fragment.
-    store16(ip + 8, 64 << 8 | protocol::tcp);
+    store16(ip + 8, 64 << 8 | protocol);
     seal_ipv4_header(ip, 20);
   } else {
     ip[0] = 0x60;
-    store32(ip + 4, tcp_size << 16 | protocol::tcp << 8 | 64);
+    store32(ip + 4, size << 16 | protocol << 8 | 64);
   }
   return end;
 }
@@ -64,7 +65,14 @@ ScriptedClients::Id ScriptedClients::call(uint32_t count) {
   return clients_.size() - count;
 }
 
+ScriptedClients::Id ScriptedClients::call_by_quic(uint32_t count) {
+  for (uint32_t i = 0; i < count; ++i) emit_quic(add(State::quic), true);
+  settle();
+  return clients_.size() - count;
+}
+
 void ScriptedClients::say(Id id, Request request) {
+  if (clients_[id].state == State::quic) return emit_quic(id, false);
   clients_[id].awaited =
       request == Request::download ? ChatServer::bulk_size : (request == Request::two_echoes ? 2 : 1) * message_size;
   emit(id, tcp::ack | tcp::psh, message_size, request);
@@ -107,21 +115,45 @@ uint8_t* ScriptedClients::new_frame(uint32_t size, bool ipv4) {
   return &frame[ethernet_size];
 }
 
+// Returns where its `size` bytes go.
+uint8_t* ScriptedClients::new_packet(Id id, uint8_t protocol, uint32_t size, const Label& label) {
+  const Address client = flow_of_client(id).client;
+  const uint32_t length = (client.is_ipv4() ? 20 : 40) + size;
+  uint8_t* ip = new_frame((tunnelled_ ? tunnel_overhead : 0) + length, client.is_ipv4() || tunnelled_);
+  if (tunnelled_) {
+    write_outer_headers(ip, far_balancer, backend, {remix(id)}, label_size + length);
+    write_label(ip + outer_size, label, client.is_ipv4());
+    ip += tunnel_overhead;
+  }
+  return write_ip_header(ip, client, protocol, size);
+}
+
+// The echo of an Initial gives the client its own source ID, as if it were the server's.
+void ScriptedClients::emit_quic(Id id, bool opens) {
+  constexpr uint32_t size = 8 + message_size;
+  const Flow flow = flow_of_client(id);
+  const UdpOffer offer{opens ? Fit::none : Fit::sure};
+  uint8_t* header = new_packet(id, protocol::udp, size, {.evidence = Evidence::tracked, .attempt = offer.pack()});
+  store32(header, flow.client_port << 16 | quic_port);
+  store16(header + 4, size);
+  header[8] = opens ? 0xc0 : 0x40;
+  if (opens) header[12] = 1, header[13] = header[22] = 8;
+  store(header + (opens ? 23 : 9), remix(id + 1));
+  const uint32_t addresses_size = 2 * flow.client.size();
+  const uint16_t sum = checksum(add_words(protocol::udp + size, header - addresses_size, addresses_size + size));
+  store16(header + 6, sum != 0 ? sum : UINT16_MAX);
+  clients_[id].awaited = message_size;
+  ++pending_;
+}
+
 // The options are Linux's.
 void ScriptedClients::emit(Id id, uint8_t flags, uint32_t payload, Request request) {
   Client& client = clients_[id];
   const Flow flow = flow_of_client(id);
-  const bool ipv4 = flow.client.is_ipv4();
   const bool opens = flags == tcp::syn;
-  const uint32_t ip_size = ipv4 ? 20 : 40;
+  const uint32_t ip_size = flow.client.is_ipv4() ? 20 : 40;
   const uint32_t size = (opens ? 40 : 32) + payload;
-  uint8_t* ip = new_frame((tunnelled_ ? tunnel_overhead : 0) + ip_size + size, ipv4 || tunnelled_);
-  if (tunnelled_) {
-    write_outer_headers(ip, far_balancer, backend, {remix(id)}, label_size + ip_size + size);
-    write_label(ip + outer_size, {.evidence = opens ? Evidence::table : Evidence::stamp}, ipv4);
-    ip += tunnel_overhead;
-  }
-  uint8_t* header = write_ip_header(ip, flow.client, size);
+  uint8_t* header = new_packet(id, protocol::tcp, size, {.evidence = opens ? Evidence::table : Evidence::stamp});
   store32(header, flow.client_port << 16 | port);
   store32(header + 4, client.sent);
   store32(header + 8, client.received);
@@ -161,6 +193,10 @@ void ScriptedClients::take(const SentFrame& reply) {
   const Id id = reply.client - first_client;
   if (reply.flags == 0 && strays_ != 0) --strays_;
   if (reply.flags == 0 || id >= clients_.size() || clients_[id].state == State::idle) return;
+  if (reply.flags == SentFrame::datagram) {
+    pending_ -= std::exchange(clients_[id].awaited, 0) != 0 ? 1 : 0;
+    return;
+  }
   if ((reply.flags & tcp::rst) != 0) throw Error("a backend reset a phone");
   if (stamp_key_ && !Stamp::is_one(reply.timestamp, hash_flow(*stamp_key_, flow_of_client(id))) && reply.timestamp != 0)
     throw Error("a gate sent a reply with no stamp");

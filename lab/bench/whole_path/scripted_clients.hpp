@@ -7,7 +7,7 @@
 #include "fleet/base/codec.hpp"
 #include "lab/bench/whole_path/card.hpp"
 #include "lab/bench/whole_path/chat_server.hpp"
-#include "packet/hash.hpp"
+#include "packet/tunnel.hpp"
 
 namespace hover::lab {
 
@@ -25,6 +25,7 @@ class ScriptedClients {
 
   // Connects so many clients, and returns the first. The others follow it.
   Id call(uint32_t count);
+  Id call_by_quic(uint32_t count);  // These can only ask for an echo.
 
   // These queue frames, and settle() waits for their answers.
   void say(Id id, Request request);
@@ -45,7 +46,7 @@ class ScriptedClients {
  private:
   static constexpr size_t most_queued = 192;
 
-  enum class State : uint8_t { idle, calling, faking, open, closing };
+  enum class State : uint8_t { idle, calling, faking, open, closing, quic };
   struct Client {
     State state = State::idle;
     uint8_t scale = 0;
@@ -54,7 +55,9 @@ class ScriptedClients {
 
   Id add(State state);
   uint8_t* new_frame(uint32_t size, bool ipv4);
+  uint8_t* new_packet(Id id, uint8_t protocol, uint32_t size, const Label& label);
   void emit(Id id, uint8_t flags, uint32_t payload = 0, Request request = Request::nothing);
+  void emit_quic(Id id, bool opens);
   void take(const SentFrame& reply);
   void take_syn_ack(Id id, const SentFrame& reply);
   void take_segment(Id id, const SentFrame& reply);

@@ -37,9 +37,9 @@ TimedBackend::TimedBackend(Setup setup)
   const NetNamespace::Visit visit(network_);
   wire_up();
   attach_card();
-  clocks_.push_back(server_.emplace(port).clock());
+  clocks_.push_back(server_.emplace(port, setup_.is_quic).clock());
   if (setup_.front == Front::gate) {
-    gate_.emplace(setup_.hover, device_, true).await_accepting();
+    gate_.emplace(setup_.hover, device_, true, setup_.is_quic).await_accepting();
     clocks_.push_back(clock_of(gate_->pid()));
   }
 
@@ -47,7 +47,8 @@ TimedBackend::TimedBackend(Setup setup)
   clients_.emplace("phones", *reinterpret_cast<SentFrames*>(sent_frames_->bytes().data()), setup_.front != Front::plain,
                    gate_ ? std::optional(gate_->flow_key()) : std::nullopt);
   for (uint32_t id = 0; id < setup_.connections; clients_->settle()) {
-    for (const uint32_t end = clients_->call(at_once) + at_once; id < end; ++id) clients_->say(id, Request::echo);
+    const uint32_t first = setup_.is_quic ? clients_->call_by_quic(at_once) : clients_->call(at_once);
+    for (; id < first + at_once; ++id) clients_->say(id, Request::echo);
   }
   finish();
 }

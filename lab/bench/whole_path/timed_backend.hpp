@@ -28,6 +28,7 @@ class TimedBackend {
     uint32_t connections = 0;
     unsigned cpu = 0;
     unsigned pacing_cpu = 0;  // For clients that wait between their packets.
+    bool is_quic = false;     // Then it does only quic_work().
   };
 
   struct Work {
@@ -40,6 +41,7 @@ class TimedBackend {
 
   // The flood is last, since a gate has work left after it.
   [[nodiscard]] static std::vector<Work> works();
+  [[nodiscard]] static Work quic_work() { return {"quic", "a datagram and its echo, in bursts", &TimedBackend::chat}; }
 
   // This and measure() move the calling thread to the cores of `setup`.
   explicit TimedBackend(Setup setup);
