@@ -95,9 +95,15 @@ def test_no_connection_notices_an_upgrade_the_way_back_another_upgrade_and_its_f
             with unnoticed():
                 fleet.roll(host, role, release)
         site.sh(OPERATOR, f"dpkg --install {release}/windhover_*.deb")
+    assert "upgrade finish" in site.sh(OPERATOR, "! hover settings --add-ports 53/udp")
     with unnoticed():
         site.type(f"cd {site.folder}\n" + hosts.manual()[f"Upgrade from {LAST}"][2])
         assert site.hover("status")["upgrade_finished"]
+    with unnoticed():
+        site.hover("settings --add-ports 53/udp")
+        for host in BACKENDS:
+            site.sh(host, "dnsmasq -C /dev/null -R -h --address=/a.test/192.0.2.99 --pid-file=")
+        eventually(lambda: site.sh(PHONES, f"dig +short +time=1 @{hosts.IPV4} a.test", check=False) == "192.0.2.99\n")
     for host, role in (BACKENDS[0], "gate"), *steps(["balancer"])[:1], *steps(["controller"])[:1]:
         with unnoticed():
             fleet.roll(host, role, fleet.new)

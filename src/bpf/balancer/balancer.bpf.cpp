@@ -483,7 +483,8 @@ HOVER_INLINE int balance_frame(Job job) {
 }  // namespace
 }  // namespace hover
 
-extern "C" [[gnu::noinline]] int hover_has_other_choice(UdpCaseWords* words, uint32_t door, uint32_t pool, uint64_t slots) {
+extern "C" [[gnu::noinline]] int hover_has_other_choice(UdpCaseWords* words, uint32_t door, uint32_t pool,
+                                                        uint64_t slots) {
   using namespace hover;
   const auto* tables = only_value<Tables>(&tables_map);
   if (words == nullptr || tables == nullptr) return 0;

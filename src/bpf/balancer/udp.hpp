@@ -125,7 +125,8 @@ HOVER_INLINE int direct_udp(const View& view, UdpCase& one) {
 template <typename View>
 HOVER_INLINE int retrace_udp(const View& view, UdpCase& one) {
   const auto has_other = [&](const RecentTable& table) __attribute__((always_inline)) {
-    return hover_has_other_choice(reinterpret_cast<UdpCaseWords*>(&one), table.door.value, table.door.pool, table.slots.pack());
+    return hover_has_other_choice(reinterpret_cast<UdpCaseWords*>(&one), table.door.value, table.door.pool,
+                                  table.slots.pack());
   };
   one.may_be_elsewhere = may_have_begun_elsewhere(view.tables(), one.arrival, has_other);
   return go_on;

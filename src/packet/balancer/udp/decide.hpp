@@ -128,7 +128,9 @@ inline Verdict decide_udp(const TableView& view, const uint8_t* begin, UdpUse us
   if (const FlowHash server = traits.server(view.tables()); server.bits != 0)
     is_claimed |= may_have_claimant(view, server);
   const Verdict placed = place_syn(view.tables(), arrival);
-  const auto has_other = [&](const RecentTable& table) { return has_other_choice(view.tables(), arrival.hash, table, placed); };
+  const auto has_other = [&](const RecentTable& table) {
+    return has_other_choice(view.tables(), arrival.hash, table, placed);
+  };
   return place_udp(view, Engine::sockets, arrival.hash, placed, traits.may_open, is_claimed,
                    may_have_begun_elsewhere(view.tables(), arrival, has_other));
 }

@@ -27,7 +27,8 @@ HOVER_INLINE bool may_have_claimant(const View& view, FlowHash hash) {
 }
 
 // Whether that table may have placed the flow on another gate than the one that is chosen now.
-HOVER_INLINE bool has_other_choice(const Tables& tables, const FlowHash& hash, const RecentTable& table, const Verdict& placed) {
+HOVER_INLINE bool has_other_choice(const Tables& tables, const FlowHash& hash, const RecentTable& table,
+                                   const Verdict& placed) {
   uint32_t others = 0;
   const bool is_whole = for_each_recent_choice(tables, hash, table, [&](BackendId gate) __attribute__((always_inline)) {
     others |= index_of(gate) ^ index_of(placed.label.backend);
@@ -38,7 +39,8 @@ HOVER_INLINE bool has_other_choice(const Tables& tables, const FlowHash& hash, c
 // Whether a flow that is too new to be claimed may have begun elsewhere. `has_other(table)` is has_other_choice().
 HOVER_INLINE bool may_have_begun_elsewhere(const Tables& tables, const Arrival& arrival, auto has_other) {
   uint32_t found = tables.moves.is_new() ? 1 : 0;
-  for_each_recent_table(tables, arrival, [&](const RecentTable& table) __attribute__((always_inline)) { found |= has_other(table); });
+  for_each_recent_table(tables, arrival,
+                        [&](const RecentTable& table) __attribute__((always_inline)) { found |= has_other(table); });
   return found != 0;
 }
 
