@@ -7,6 +7,7 @@
 
 #include "lab/check/marks.hpp"
 #include "lab/check/spans.hpp"
+#include "lab/fleet/child.hpp"
 #include "os/sockets/socket.hpp"
 #include "packet/udp/datagram.hpp"
 
@@ -158,6 +159,10 @@ void QuicCrowd::stop_awaiting(Client& client) {
 
 // It answers another server's packet in its own name, much as a real one may with a stateless reset.
 void serve_quic(uint32_t own_address) {
+  // A wildcard's replies need a route, though the gate turns them aside.
+  run_tool({"ip", "-6", "-batch", "-"},
+           "address replace fd00::1/128 dev lo\nroute replace default via fe80::1 dev eth0\n"
+           "neighbour replace fe80::1 lladdr 02:00:00:00:00:01 dev eth0\n");
   const Fd server(checked(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0), "open a socket"));
   set_option(server.get(), IPPROTO_IPV6, IPV6_V6ONLY, 0);
   set_option(server.get(), SOL_SOCKET, SO_RCVBUFFORCE, 8 << 20);

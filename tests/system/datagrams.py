@@ -14,6 +14,13 @@ from wire import BACKENDS
 NODES = [f"backend:{index}" for index in range(BACKENDS)]
 
 
+def route_ipv6(wire):
+    """A server that binds a wildcard needs a route, and the lab's backends have none. The gate turns replies aside."""
+    for node in NODES:
+        wire.lab.sh(node, "ip address replace fd00::1/128 dev lo && ip -6 route replace default via fe80::1 dev eth0 "
+                          "&& ip neighbour replace fe80::1 lladdr 02:00:00:00:00:01 dev eth0")
+
+
 def await_served(wire, number, protocol, backends=BACKENDS):
     def serving():
         listeners = wire.lab.hover("service", "list")["services"][0]["listeners"]
@@ -25,6 +32,7 @@ def await_served(wire, number, protocol, backends=BACKENDS):
 def serve_echoes(wire, port, addresses):
     """Adds a plain UDP port, with udp_server.py on every backend. Returns the servers."""
     wire.lab.hover("settings", "--add-ports", f"{port}/udp")
+    route_ipv6(wire)
     script = Path(__file__).parent / "udp_server.py"
     servers = [wire.lab.popen(node, sys.executable, "-S", script, str(port), *addresses) for node in NODES]
     assert [server.stdout.readline() for server in servers] == ["ready\n"] * BACKENDS

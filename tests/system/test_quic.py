@@ -10,7 +10,7 @@ import pytest
 from scapy.layers.inet import IP, UDP
 
 from conftest import eventually
-from datagrams import NODES, Nat, await_served, watch_servers
+from datagrams import NODES, Nat, await_served, route_ipv6, watch_servers
 from wire import BALANCERS, chatter, shared_wire  # noqa: F401
 
 NGTCP2, CADDY = 443, 444
@@ -43,6 +43,7 @@ def start_caddy(fleet, node, name, protocols, site):
 @pytest.fixture(scope="module")
 def fleet(wire):
     subprocess.run(["sh", "-ec", PREPARE], cwd=wire.lab.dir, check=True)
+    route_ipv6(wire)
     wire.seen = {}
     for port in (NGTCP2, CADDY) if has_recent_caddy() else (NGTCP2,):
         wire.lab.hover("settings", "--add-ports", f"{port}/quic")

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from conftest import eventually
-from datagrams import NODES, await_served, dial, watch_servers
+from datagrams import NODES, await_served, dial, route_ipv6, watch_servers
 from wire import BACKENDS, BALANCERS, shared_wire  # noqa: F401
 
 PORT = 443
@@ -40,6 +40,7 @@ def test_a_client_that_moves_finds_its_server_and_an_unknown_number_finds_none(w
         lab.do("start", f"balancer:{index}")
     eventually(lambda: len(lab.ecmp()) == BALANCERS)
     lab.hover("settings", "--add-ports", f"{PORT}/quic")
+    route_ipv6(wire)
     for node in NODES:
         lab.popen(node, sys.executable, "-S", Path(__file__).with_name("numbered_server.py"), str(PORT))
     await_served(wire, PORT, "quic")

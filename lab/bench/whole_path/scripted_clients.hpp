@@ -7,6 +7,7 @@
 #include "fleet/base/codec.hpp"
 #include "lab/bench/whole_path/card.hpp"
 #include "lab/bench/whole_path/chat_server.hpp"
+#include "packet/hash.hpp"
 #include "packet/tunnel.hpp"
 
 namespace hover::lab {
