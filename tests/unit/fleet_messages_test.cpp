@@ -124,14 +124,18 @@ TEST_F(Messages, TheLongestOfEveryPartArrivesWholeInSeveralDatagrams) {
   status.losses.value().gates.resize(Losses::max_gates, widest<BackendId>());
   status.reach.resize(2, {widest<BackendId>(), Bytes(Reach::max_bits / 8)});
   status.roll.value().balancers.resize(Roll::max_balancers);
-  status.served_doors.value().doors.resize(ServedDoors::max_doors, widest<ServedDoors::Entry>());
+  auto door = widest<ServedDoors::Entry>();
+  Status with_udp = status;
+  with_udp.served_doors.value().doors.resize(ServedDoors::max_doors_with_udp, door);
+  door.door.protocol = Protocol::tcp;
+  status.served_doors.value().doors.resize(ServedDoors::max_doors, door);
   auto answers = widest<Answers>();
   answers.lookups.resize(500, widest<LookupAnswer>());
   answers.client_found.value().client_ports.resize(ClientFound::max_claimants);
   answers.client_found.value().gates.resize(ClientFound::max_claimants);
 
   for (const Message& whole :
-       std::vector<Message>{status, answers, Query{.lookups = std::vector(500, widest<Lookup>())}}) {
+       std::vector<Message>{status, with_udp, answers, Query{.lookups = std::vector(500, widest<Lookup>())}}) {
     Bytes sent;
     append_body(sent, whole);
     Bytes received;

@@ -36,7 +36,9 @@ void DoorWatch::recall(std::span<const Door> served, Instant at) {
 std::vector<ServedDoors::Entry> DoorWatch::take_news(Instant now) {
   std::vector<ServedDoors::Entry> doors;
   if (!std::exchange(has_new_door_, false) && !has_fault()) return doors;
-  for (const auto& [door, at] : std::span(served_).last(std::min(served_.size(), ServedDoors::max_doors))) {
+  size_t most = ServedDoors::max_doors;
+  for (const auto& [door, at] : served_) most = door.protocol == Protocol::tcp ? most : ServedDoors::max_doors_with_udp;
+  for (const auto& [door, at] : std::span(served_).last(std::min(served_.size(), most))) {
     doors.push_back({door, static_cast<uint32_t>((now - at) / 1s)});
   }
   return doors;

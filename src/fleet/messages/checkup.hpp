@@ -180,6 +180,7 @@ struct GateFindings {
 // A controller tells the others which doors a backend has served: when it sees a new one, and while it has a fault.
 struct ServedDoors {
   static constexpr size_t max_doors = 60;
+  static constexpr size_t max_doors_with_udp = 52;
 
   struct Entry {
     Door door;

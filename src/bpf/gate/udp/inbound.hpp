@@ -43,7 +43,8 @@ HOVER_INLINE bool has_udp_socket(__sk_buff* buffer, const Address& service, cons
 HOVER_STEP(take_udp) {
   Packet& packet = work.in.packet;
   auto* state = find_udp_state();
-  if (state == nullptr || !parse_udp_at(buffer, tunnelled_at, packet)) return drop(Drop::not_tcp);
+  const bool is_offer = work.in.evidence == Evidence::tracked || work.in.evidence == Evidence::lookup;
+  if (state == nullptr || !is_offer || !parse_udp_at(buffer, tunnelled_at, packet)) return drop(Drop::not_tcp);
   if (packet.kind == PacketKind::fragment) return drop(Drop::bad_fragment);  // Balancers reassemble.
   packet.called = called_name_in_udp(packet.destination);
   work.in.hash = hash_flow(gate.tables->key, packet.inbound_flow());
