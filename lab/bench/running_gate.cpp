@@ -41,7 +41,8 @@ RunningGate::RunningGate(const std::filesystem::path& hover, const std::string& 
                             "--interface", device, "--state-dir", folder_ / "gate", "--threads", "1"}},
                           folder_ / "log")) {
   const BackendSet set{.counter = 1, .backends = {{.address = backend, .changed_at = 1}}};
-  exchange_.adopt(sign_set(set, load_signing_keys(KeyFolder(config())).front(), with_quic ? load_config(config()) : FleetConfig{}));
+  exchange_.adopt(
+      sign_set(set, load_signing_keys(KeyFolder(config())).front(), with_quic ? load_config(config()) : FleetConfig{}));
 }
 
 RunningGate::~RunningGate() {

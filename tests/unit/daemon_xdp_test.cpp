@@ -57,7 +57,8 @@ struct Xdp : ::testing::Test, OwnNetwork, SmallFleet {
     Arrival arrival;
     const Verdict verdict = source ? decide_datagram(balancers[0].view, source, payload.data(), end, arrival)
                                    : decide_packet(balancers[0].view, payload.data(), end, arrival);
-    const bool for_the_host = !source && (payload.size() < 28 || !tables.serves(arrival.packet.destination) || verdict.reason == Drop::not_tcp);
+    const bool for_the_host = !source && (payload.size() < 28 || !tables.serves(arrival.packet.destination) ||
+                                          verdict.reason == Drop::not_tcp);
     const bool is_bounced_syn = arrival.bounced && arrival.packet.opens();
     const bool needs_a_route = source && is_labelled(payload[0]) && verdict.next_hop && !is_bounced_syn;
     Label label;

@@ -492,6 +492,15 @@ extern "C" [[gnu::noinline]] int hover_has_other_choice(UdpCaseWords* words, uin
   return has_other_choice(*tables, one.arrival.hash, {{door, pool}, Stretch::unpack(slots)}, one.placed) ? 1 : 0;
 }
 
+extern "C" [[gnu::noinline]] int hover_follow_usual_udp(xdp_md* context) {
+  using namespace hover;
+  auto* tables = only_value<Tables>(&tables_map);
+  auto* pulse = only_value<Pulse>(&pulse_map);
+  auto* counts = only_value<XdpCounts>(&counts_map);
+  if (tables == nullptr || pulse == nullptr || counts == nullptr) return XDP_ABORTED;
+  return follow_usual_udp(Job{context, *tables, *pulse, *counts}, XdpView{tables});
+}
+
 #define HOVER_UDP_STEP(name, body)                                                                          \
   extern "C" [[gnu::noinline]] int name(xdp_md* context, UdpCaseWords* words) {                             \
     using namespace hover;                                                                                  \
@@ -541,6 +550,8 @@ extern "C" [[gnu::section("xdp.frags")]] int hover_balance(xdp_md* context) {
   }
   ++counts->frames;
   if (const int action = balance_usual_frame({context, *tables, *pulse, *counts}); action != unusual) return action;
+  if (const int action = tables->udp.has_ports.get() ? hover_follow_usual_udp(context) : go_on; action != go_on)
+    return action;
   const int tag = hover_take_tag(context);
   int action = tables->udp.has_ports.get() ? balance_udp_frame(Job{context, *tables, *pulse, *counts}) : not_udp;
   if (action == not_udp) action = balance_frame({context, *tables, *pulse, *counts});

@@ -152,6 +152,49 @@ HOVER_INLINE int send_udp(const Job& job, const UdpCase& one) {
   return send_back(job, verdict, one.arrival.hash, packet.length, packet.destination.is_ipv4());
 }
 
+// A short way to what the steps above do with a tracked flow's datagram, unless it may be a QUIC handshake's. Returns
+// `go_on` for any other frame.
+template <typename Job, typename View>
+HOVER_INLINE int follow_usual_udp(Job job, const View& view) {
+  constexpr uint32_t least_payload = 1 + IdBytes::longest;
+  const Tables& tables = job.tables;
+  if (!job.holds_ip_for_us() || tables.screens.get() != 0) return go_on;
+  if (const uint8_t* ip = job.packet(); job.ethertype() == ethertype_ipv4 && is_tunnelled(ip, tables.self)) {
+    job.packet_at += outer_size;
+    if (!tables.trusted.contains({load32(ip + 12)}) || may_change_inner(job.outer_ecn())) return go_on;
+  }
+  const uint8_t* ip = job.packet();
+  if (ip + 20 + udp_header_size + least_payload > job.frame.end) return go_on;
+  const bool ipv4 = ip[0] == 0x45;
+  const uint32_t udp_at = ipv4 ? 20 : 40;
+  const uint8_t* udp = ip + udp_at;
+  const Address to = ipv4 ? Address::from_ipv4(ip + 16) : Address::from_ipv6(ip + 24);
+  const FlowWords flow = ipv4 ? FlowWords::of_ipv4(load<uint32_t>(ip + 12), load16(udp), load16(udp + 2))
+                              : FlowWords::of_ipv6(Address::from_ipv6(ip + 8), load16(udp), load16(udp + 2));
+  if (ipv4 ? (load32(ip + 6) & 0x3fff'00ff) != protocol::udp
+           : ip[0] >> 4 != 6 || ip[6] != protocol::udp || to.head == 0 || flow.head == 0) {
+    return go_on;
+  }
+  const uint32_t called = called_name_in_udp(to);
+  const FlowHash hash = flow.hash(tables.key, called);
+  const Tracked entry = find_tracked_flow(view, hash);
+
+  const uint64_t length = ipv4 ? load16(ip + 2) : 40U + load16(ip + 4);
+  if (length < udp_at + udp_header_size + least_payload || length > static_cast<uint64_t>(job.frame.end - ip) ||
+      load16(udp + 2) == 0 || is_too_large(job, length) ||
+      may_be_unfinished(job, udp_at, length, ipv4, protocol::udp)) {
+    return go_on;
+  }
+  const uint32_t door = tables.doors.find(DoorTable::key_of(called, !ipv4, load16(udp + 2)));
+  if (!entry || door == DoorTable::absent) return go_on;
+  const bool is_quic = tables.udp.is_quic[bounded(door, DoorTable::numbers)].get();
+  const Route route = tables.route(entry.backend());
+  if ((is_quic && udp[udp_header_size] >= 0x80) || !route.next_hop || route.silent || route.detour) return go_on;
+  Verdict verdict = forward(tables, entry.backend(), {route.next_hop}, Evidence::tracked);
+  verdict.label.attempt = UdpOffer{is_quic ? Fit::sure : Fit::old_address}.pack();
+  return send_back(job, verdict, hash, length, ipv4);
+}
+
 // Returns the action, or `not_udp` for a frame that holds nothing for a UDP port.
 template <typename Job>
 HOVER_INLINE int balance_udp_frame(Job job) {
