@@ -102,10 +102,11 @@ Report judge(const Scenario& scenario, const RunEvidence& evidence, Panel& panel
   Report report{.name = scenario.name,
                 .services = std::vector<ServiceReport>(scenario.fleet.services.count()),
                 .lab_itself = {evidence.plan.machines, run.history.began, evidence.hindrances, evidence.loads}};
-  for (const auto rule : {judge_endings, judge_connects, judge_strays, judge_new_on_draining, judge_open_past_deadline,
-                          judge_lost_changes, judge_propagation, judge_shares, judge_occupancy, judge_paced_drains,
-                          judge_rebalances, measure_reconnects, judge_offline, measure_accept_waits, measure_load,
-                          measure_moves, measure_withdrawals, measure_waits, measure_phases, judge_quic}) {
+  for (const auto rule :
+       {judge_endings,      judge_connects,      judge_strays,  judge_new_on_draining, judge_open_past_deadline,
+        judge_lost_changes, judge_propagation,   judge_shares,  judge_occupancy,       judge_paced_drains,
+        judge_rebalances,   measure_reconnects,  judge_offline, measure_accept_waits,  measure_load,
+        measure_moves,      measure_withdrawals, measure_waits, measure_phases,        judge_quic}) {
     rule(run, report);
   }
   pool_examples(panel, report.examples);

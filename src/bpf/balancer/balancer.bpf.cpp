@@ -501,6 +501,17 @@ extern "C" [[gnu::noinline]] int hover_follow_usual_udp(xdp_md* context) {
   return follow_usual_udp(Job{context, *tables, *pulse, *counts}, XdpView{tables});
 }
 
+namespace {
+
+// A datagram has several hashes that may be claimed.
+struct UdpView : hover::XdpView {
+  [[nodiscard]] HOVER_INLINE static hover::ClaimCell find_claim(hover::FlowHash hash) {
+    return {hover_find_claim(hash.bits)};
+  }
+};
+
+}  // namespace
+
 #define HOVER_UDP_STEP(name, body)                                                                          \
   extern "C" [[gnu::noinline]] int name(xdp_md* context, UdpCaseWords* words) {                             \
     using namespace hover;                                                                                  \
@@ -516,8 +527,8 @@ extern "C" [[gnu::noinline]] int hover_follow_usual_udp(xdp_md* context) {
 
 HOVER_UDP_STEP(hover_read_udp, read_udp(job, one))
 HOVER_UDP_STEP(hover_follow_udp, follow_udp(job, XdpView{tables}, one))
-HOVER_UDP_STEP(hover_seek_claimed_id, seek_claimed_id(job.frame, XdpView{tables}, one))
-HOVER_UDP_STEP(hover_direct_udp, direct_udp(XdpView{tables}, one))
+HOVER_UDP_STEP(hover_seek_claimed_id, seek_claimed_id(job.frame, UdpView{{tables}}, one))
+HOVER_UDP_STEP(hover_direct_udp, direct_udp(UdpView{{tables}}, one))
 HOVER_UDP_STEP(hover_choose_for_udp, (copy_verdict(place_syn(*tables, one.arrival), one.placed), go_on))
 HOVER_UDP_STEP(hover_retrace_udp, retrace_udp(XdpView{tables}, one))
 HOVER_UDP_STEP(hover_place_udp, place_udp(XdpView{tables}, one))

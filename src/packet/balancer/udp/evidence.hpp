@@ -11,7 +11,7 @@ namespace hover {
 template <typename View>
 HOVER_INLINE Tracked find_tracked_flow(const View& view, FlowHash hash) {
   TrackingBucket& bucket = bucket_of(view, hash);
-  const Tracked found = bucket.get(way_of(bucket, hash));
+  const Tracked found = bucket.get(bucket.way_of(hash));
   return found.is_of(hash) && found.is_current() ? found : Tracked{};
 }
 
