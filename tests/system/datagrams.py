@@ -2,7 +2,7 @@
 
 import contextlib
 import json
-import select
+import selectors
 import socket
 import sys
 import threading
@@ -60,40 +60,55 @@ def ask(client, data=b"hello"):
 
 
 class Nat:
-    """Stands between one client on the phones' host and the service, and can give it another public port."""
+    """Stands between one client on the phones' host and the service, and gives each of its sockets a public port."""
 
-    def __init__(self, wire, port, ipv6, spares=3):
+    def __init__(self, wire, port, ipv6):
         [self.inside] = wire.sockets("phone", 1, socket.AF_INET, socket.SOCK_DGRAM)
         self.inside.bind(("127.0.0.1", 0))
         self.port = self.inside.getsockname()[1]
-        self.spares = dial(wire, port, 1 + spares, ipv6)
-        self.outsides = list(self.spares)
-        self.public_ports = {one.getsockname()[1] for one in self.spares}
+        self.spares = dial(wire, port, 24, ipv6)
+        self.outsides = {}  # By the client's socket.
+        self.public_ports = set()
         self.replies = 0
+        self.answered_port = None
         self.long_headers = 0  # From a QUIC client, which sends them only as it connects.
-        self.outside = self.spares.pop()
         self.over = False
         self.thread = threading.Thread(target=self.carry)
         self.thread.start()
         wire.to_close.callback(self.close)
 
     def rebind(self):
-        """The former port still passes replies, uncounted. A client that only waits for one would never send again."""
-        self.outside = self.spares.pop()
+        """The former ports still pass replies, uncounted. A client that only waits for one would never send again."""
+        self.outsides = {}
+
+    def forget_the_past(self):
+        """A browser makes several connections as it starts."""
+        self.public_ports, self.long_headers = {self.answered_port}, 0
 
     def carry(self):
-        client = None
-        while not self.over:
-            for ready in select.select([self.inside, *self.outsides], [], [], 0.05)[0]:
-                with contextlib.suppress(OSError):
-                    data, sender = ready.recvfrom(65535)
-                    if ready is self.inside:
-                        client = sender
-                        self.long_headers += data[0] >> 7
-                        self.outside.send(data)
-                    else:
-                        self.replies += ready is self.outside
-                        self.inside.sendto(data, client)
+        clients = {}
+        with selectors.DefaultSelector() as selector:
+            for one in self.inside, *self.spares:
+                selector.register(one, selectors.EVENT_READ)
+            while not self.over:
+                for key, _ in selector.select(0.05):
+                    with contextlib.suppress(OSError):
+                        self.pass_on(key.fileobj, clients)
+
+    def pass_on(self, ready, clients):
+        data, sender = ready.recvfrom(65535)
+        outsides = self.outsides
+        if ready is self.inside:
+            if sender not in outsides:
+                outsides[sender] = self.spares.pop()
+                clients[outsides[sender]] = sender
+                self.public_ports.add(outsides[sender].getsockname()[1])
+            self.long_headers += data[0] >> 7
+            outsides[sender].send(data)
+        else:
+            self.replies += ready in outsides.values()
+            self.answered_port = ready.getsockname()[1]
+            self.inside.sendto(data, clients[ready])
 
     def close(self):
         self.over = True

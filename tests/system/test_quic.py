@@ -128,7 +128,9 @@ def test_connections_stay_through_rebinding_a_deploy_crashes_and_a_flood(fleet, 
     programs = [ngtcp2, ngtcp2, ngtcp2, chromium] + [quic_go] * has_recent_caddy()
     clients = [Client(fleet, ipv6, program, server) for ipv6 in (False, True) for program in programs]
     carry_on(clients, 60)
-    long_headers = [client.nat.long_headers for client in clients]
+    time.sleep(2)
+    for client in clients:
+        client.nat.forget_the_past()
     homes = homes_of(fleet, server, clients)
     busiest = max(NODES, key=lambda node: homes.count([node]))
     gate = busiest.replace("backend", "gate")
@@ -155,10 +157,10 @@ def test_connections_stay_through_rebinding_a_deploy_crashes_and_a_flood(fleet, 
         carry_on(newcomers)
         if server == NGTCP2:  # Caddy gets quic-go's packets from a third new port, but goes on answering the second.
             rebind()
+    assert [client.name for client in clients if client.nat.long_headers] == [], "they connected again"
     assert all(len(home) == 1 for home in homes)
     assert homes_of(fleet, server, clients) == homes
     assert [busiest] not in homes_of(fleet, server, newcomers)
-    assert [client.nat.long_headers for client in clients] == long_headers
     for process in [process for client in clients + newcomers for process in client.processes]:
         process.terminate()
     lab.do("undrain", busiest)
