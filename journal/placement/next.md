@@ -24,6 +24,9 @@ This covers placing SYNs, handshakes and the stamp. What is done is in [offers-i
 | `answers_check.py`, seed 5701, with XDP | No second answer in 19 rounds. We cut it off in the twentieth |
 | `wire_check.py`, seeds 5711 and 5712 | Held |
 | The same with `--faults storms`, 5713 and 5714 | In each, one client that a backend had just accepted was not reset after its reboot. That kind is known |
+| The same with `--firewall yes`, 5715 | Two clients without timestamps, which no server had accepted, were not reset after a reboot. We did not trace them |
+
+In those five runs no client hung or stalled after a second answer. Seven more seeds are due.
 
 ## Traps
 
