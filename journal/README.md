@@ -39,6 +39,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [pools-and-shares](pools-and-shares.md) | Each pool's table is sized by its own weights |
 | [udp/offers](udp/offers.md) | A datagram is offered to gates, and they bounce it |
 | [udp/records](udp/records.md) | How a gate records UDP flows and QUIC connections |
+| [udp/next](udp/next.md) | What was measured of UDP and QUIC, and what is left |
 
 ## The balancer
 

@@ -33,6 +33,12 @@ comes again has a second budget.
   tries each length that is in use.
 - A short header that nobody knows is dropped. Servers that share a reset key would answer it with a stateless reset.
 
+## Servers that number their IDs
+
+The fleet is told only where the number is. A gate reads its server's from handshakes and claims its hash, so there is no
+list to keep right. It ranks as a short ID, since a server that writes none matches by chance. Anyone can copy a number, so
+a record that rests on one alone is never proven.
+
 ## What it does not do
 
 A bounce ends the search's step, but a loss does not: the client's own retransmission starts again. A plain flow whose gate

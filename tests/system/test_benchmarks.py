@@ -21,6 +21,7 @@ ROWS = {
     "memory": ["balancer_memory"],
     "backend": ["fake_syn", "connection"],
     "upload": ["upload", "upload_cost"],
+    "quic": ["quic", "path_quic"],
     "whole-path": [f"path_{work}{host}" for host in ("", "_firewall")
                    for work in "chat busy paced rest upload download connection stray syn".split()],
 }
