@@ -93,6 +93,10 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [many-services](many-services.md) | A balancer has a table for each pool, and a second set of budgets for the services that are not flooded |
 | [one-gate-many-services](one-gate-many-services.md) | A gate serves its pool's services, and keeps an address while it has sockets there |
 | [wills](wills.md) | Two heirs keep a copy of a gate's connections, and reset its phones when it dies |
+| [resets/pace](resets/pace.md) | A dead backend's clients are reset as fast as the survivors accept them |
+| [resets/passes](resets/passes.md) | A dense list has many heirs, which stop once a repeat finds nobody |
+| [resets/dead-or-cut-off](resets/dead-or-cut-off.md) | A witness, the eviction of a zone, and an evicted backend's return |
+| [resets/next](resets/next.md) | What is left to do for dead backends |
 | [health](health.md) | Health checks that a well server never sees |
 | [serving-health](serving-health.md) | A backend is healthy only if it serves its share of phones |
 | [reply-paths](reply-paths.md) | A gate probes the way that its replies take, and relays them if they are lost |
@@ -265,3 +269,5 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [measured-paths](measured-paths.md) | `stateless-paths.patch`, `reordering.py`, `reordering.toml` |
 | [wills](wills.md) | `dense_will.cpp` |
 | [handshake/shared-cookie](handshake/shared-cookie.md) | `shared_cookie.py` |
+| [resets/pace](resets/pace.md) | `redial_pace.py` |
+| [resets/passes](resets/passes.md) | `last-clients.toml` |

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """A fluid model of one surviving backend while a dead one's clients are told. It compares rules for the pace.
 
+    redial_pace.py 3,0.5,2,3,2      the arguments of level() that the product uses; give several to compare them
+
 The server logs `capacity` clients in each second, in order. A client gives up after 10 s and dials again 1 to 5 s
 later, but the server still does the work. A `blind` server accepts at once and queues inside.
 """
@@ -42,7 +44,7 @@ def level(tau, target, regain, first_gain=3, doubling=1.0):
         else:
             w.calm += STEP
             rate = max(w.base * 2 ** min(20, w.calm / doubling), first_gain * w.accepted)
-        return min(rate, ceiling(w) * (4 if w.told < 2000 else 1))
+        return min(rate, max(ceiling(w), 2000 * 3000 / max(w.orphans, 3000)))
     return rule
 
 
