@@ -181,6 +181,7 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [build-time](build-time.md) | Checks that fit two cores |
 | [one-queue](one-queue.md) | Every check waits in one queue, and tests that judge waits get cores of their own |
 | [testing/tiers](testing/tiers.md) | Which tests every merge runs, and how the queue fills more of the machine; [what is left](testing/next.md) |
+| [testing/second-readings](testing/second-readings.md) | Which replaced tests of 0.7.0 demand less than before |
 | [testing/fresh-clone](testing/fresh-clone.md) | Two tests that failed on a starved machine, and how the independent check can still fail by chance |
 | [verifier-time](verifier-time.md) | Shape the few loops that the verifier follows many times, so that gates and balancers start sooner |
 | [network-lock](network-lock.md) | No thread that has begun to serve waits for the kernel's network lock, and the tests keep XDP from holding it |
