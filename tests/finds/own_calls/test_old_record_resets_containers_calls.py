@@ -5,7 +5,8 @@ import socket
 import struct
 
 from boxes_kit import add_box, await_address
-from hosts import BACKENDS, IPV4
+from conftest import eventually
+from hosts import BACKENDS, IPV4, PHONES
 from gate_kit import fate
 from site_kit import PORT, site  # noqa: F401
 from wire import Call
@@ -34,6 +35,7 @@ def test_a_containers_call_outlives_the_return_of_its_hosts_address(site):  # no
 
     site.operate(f"backend add {CHAT} --wait")
     site.operate("service split media default=100 --force")
+    eventually(lambda: site.calls(PHONES, [IPV4], 8443)[0].backend == CHAT)  # The balancer builds its table later.
     second = call()
     site.operate("service split media default=100 canary=0")
     await_address(site, MEDIA, True)
