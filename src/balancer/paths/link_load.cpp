@@ -15,6 +15,7 @@ constexpr Duration memory_of_capacity = 1min;
 // Balancers notice the end of an overload at different times, and the last must not take it for a fault of its own.
 constexpr Duration congestion_lingers = 2s;
 
+constexpr Duration time_to_hear_peers = 600ms;
 constexpr Duration surge_time = 600ms;  // Queues that it fills have overflowed by then.
 
 constexpr double least_filling_rate = 500;  // Fewer packets fill no link.
@@ -39,7 +40,7 @@ void LinkLoad::review(const Reading& reading, Instant now) {
   follow(rate_, static_cast<double>(more) / (elapsed / 1.0s), elapsed, memory_of_rate);
 
   // Repeats raise the rate too, but only after a loss.
-  if (!is_losing_ && rate_ > std::max(far_more * delivered_, least_filling_rate)) surges_until_ = now + surge_time;
+  if (!is_losing_ && rate_ > std::max({far_more * delivered_, far_more * usual_, least_filling_rate})) surges_until_ = now + surge_time;
   const bool was_losing = std::exchange(is_losing_, 100 * reading.loss * (is_losing_ ? 2 : 1) >= Losses::least_percent);
   if (!is_losing_) follow(usual_, rate_, elapsed, memory_of_usual_rate);
   if (is_losing_ && !was_losing) capacity_ = delivered_ = usual_;
@@ -47,8 +48,9 @@ void LinkLoad::review(const Reading& reading, Instant now) {
 
   if (is_losing_ && is_explained_by_load(reading.loss, now))
     congested_until_ = now + congestion_lingers + reading.round;
-  is_congested_ = now < congested_until_;
-  was_congested_ = is_congested_ || (was_congested_ && capacity_);
+  was_congested_ = now < congested_until_ || (was_congested_ && capacity_);
+  // A fault may come with a surge by chance, so a surge counts only until peers have had time to speak.
+  is_congested_ = now < congested_until_ || (is_losing_ && now < surges_until_ + time_to_hear_peers);
 }
 
 void LinkLoad::follow_capacity(double delivered, Duration elapsed, Instant now) {
@@ -60,7 +62,6 @@ void LinkLoad::follow_capacity(double delivered, Duration elapsed, Instant now) 
 
 bool LinkLoad::is_explained_by_load(double loss, Instant now) const {
   if (rate_ < least_filling_rate) return false;
-  if (now < surges_until_) return true;
   // A peer that says only that it has no room may lose as little as Losses::least_percent.
   const auto loses_too = [&](const Fitness& peer) {
     const uint8_t percent =
