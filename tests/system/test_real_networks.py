@@ -1,15 +1,20 @@
-"""What real hosts and switches do round a balancer: IPsec, a floating address, and a gateway that loses everything."""
+"""What real hosts, switches, cards and routers do round a balancer."""
 
+import random
+import re
 import socket
+import statistics
+import struct
 import subprocess
 import time
+from collections import Counter
 
 import pytest
 import site_kit
 from conftest import eventually
-from hosts import BACKENDS, IPV4, IPV6, PHONES, ROUTER
+from hosts import BACKENDS, BALANCERS, IPV4, IPV6, PHONES, ROUTER
 from site_kit import BALANCER
-from wire import ETH_P_ALL, packets_in
+from wire import ETH_P_ALL, SO_RCVBUFFORCE, packets_in
 
 site = site_kit.site
 BACKEND = BACKENDS[0]
@@ -131,3 +136,43 @@ def test_xdp_sends_by_no_gateway_that_probes_do_not_try(site, hash_policy):
     assert all(call.works() for call in calls)
     assert time.monotonic() - began < 3, "half of them would wait for a repeat"
     assert ("other ports are used" in site.operate("status || true")) == (hash_policy == 1)
+
+
+def test_a_backends_fullest_queue_has_little_more_than_its_share(site):
+    """The ports are those on the wire. The card, with 64 queues and any of five keys, is a model."""
+    def queue_of(key, fields):
+        bits = int.from_bytes(fields, "big")
+        hashed = 0
+        for bit in range(8 * len(fields)):
+            hashed ^= (key >> 288 - bit) * (bits >> 8 * len(fields) - 1 - bit & 1)
+        return hashed % 64
+
+    serve(site, [BACKEND])
+    wire = tap(site, BACKEND)
+    wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
+    [raw] = site.sockets(PHONES, [socket.AF_INET], socket.SOCK_RAW, socket.IPPROTO_TCP)
+    for port in range(1024, 6024):
+        raw.sendto(struct.pack("!HHIIBBHHH", port, site_kit.PORT, 0, 0, 0x50, 2, 0, 0, 0), (IPV4, 0))
+        time.sleep(0.001 * (port % 10 == 0))
+    flows = Counter(socket.inet_aton(source) + packet[16:24] for packet in packets_in(wire, 0.3)
+                    for source in BALANCERS if packet[9] == 17 and packet[40:41] == b"\x45")
+    assert flows.total() > 3 * 4000
+    ratios = []
+    for seed in range(5):
+        key, loads = random.Random(seed).getrandbits(320), Counter()
+        for fields, packets in flows.items():
+            loads[queue_of(key, fields)] += packets
+        ratios.append(max(loads.values()) * 64 / loads.total())
+    print(len(flows), ratios)
+    assert statistics.median(ratios) < 1.3
+
+
+def test_a_slow_router_is_told_to_wait_less_and_doctor_warns_of_it(site):
+    site.sh(ROUTER, f"""echo 'router id {ROUTER}; protocol device {{}}
+        protocol bfd {{ interface "*" {{ interval 1 s; multiplier 9; }}; neighbor {BALANCER}; }}' > /run/bird.conf
+        bird -c /run/bird.conf -s /run/bird.ctl""")
+    site.start()
+    site.start_gate(BACKEND)
+    site.operate(f"backend add {BACKEND}")
+    eventually(lambda: re.search(r"Up .* 1\.000 +3\.000", site.sh(ROUTER, "birdc -s /run/bird.ctl show bfd sessions")))
+    assert "WARN   BFD: a router would take 3 s" in site.sh(BALANCER, "hover doctor", check=False)

@@ -3,7 +3,7 @@
 import re
 
 import pytest
-from conftest import BIN, eventually
+from conftest import BIN, SCENARIOS, eventually
 
 SCENARIO = """
 duration_s = 15
@@ -44,3 +44,12 @@ def test_status_doctor_and_metrics_name_each_sick_path_and_its_remedy(lab):
         eventually(lambda: line.search(fleet.sh("operator", "hover status", check=False)))
         eventually(lambda: labels in fleet.sh("balancer:0", "curl -s http://$HOVER_ADDRESS:6083/metrics"))
         eventually(lambda: labels in fleet.sh("balancer:0", f"{BIN}/hover doctor --config {config}", check=False))
+
+
+@pytest.mark.apart
+def test_waits_end_with_an_overload_of_the_links_and_no_balancer_leaves(run_scenario):
+    report = run_scenario(SCENARIOS / "congestion/links-75.toml")
+    waits, afterwards = report["waits_by_second"], slice(14, None)
+    assert sum(waits["over_100_ms"][6:12]) > 1000, "the links were not full"
+    assert sum(waits["over_100_ms"][afterwards]) < sum(waits["messages"][afterwards]) / 50, waits
+    assert report["false_withdrawals"] == 0, report["output"]
