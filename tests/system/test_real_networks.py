@@ -151,20 +151,19 @@ def test_a_backends_fullest_queue_has_little_more_than_its_share(site):
     wire = tap(site, BACKEND)
     wire.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
     [raw] = site.sockets(PHONES, [socket.AF_INET], socket.SOCK_RAW, socket.IPPROTO_TCP)
-    for port in range(1024, 6024):
+    for port in range(1024, 21024):
         raw.sendto(struct.pack("!HHIIBBHHH", port, site_kit.PORT, 0, 0, 0x50, 2, 0, 0, 0), (IPV4, 0))
         time.sleep(0.001 * (port % 10 == 0))
     flows = Counter(socket.inet_aton(source) + packet[16:24] for packet in packets_in(wire, 0.3)
                     for source in BALANCERS if packet[9] == 17 and packet[40:41] == b"\x45")
-    assert flows.total() > 3 * 4000
+    assert flows.total() > 3 * 15000
     ratios = []
     for seed in range(5):
         key, loads = random.Random(seed).getrandbits(320), Counter()
         for fields, packets in flows.items():
             loads[queue_of(key, fields)] += packets
         ratios.append(max(loads.values()) * 64 / loads.total())
-    print(len(flows), ratios)
-    assert statistics.median(ratios) < 1.3
+    assert statistics.median(ratios) < 1.3, ratios
 
 
 def test_a_slow_router_is_told_to_wait_less_and_doctor_warns_of_it(site):
@@ -175,4 +174,4 @@ def test_a_slow_router_is_told_to_wait_less_and_doctor_warns_of_it(site):
     site.start_gate(BACKEND)
     site.operate(f"backend add {BACKEND}")
     eventually(lambda: re.search(r"Up .* 1\.000 +3\.000", site.sh(ROUTER, "birdc -s /run/bird.ctl show bfd sessions")))
-    assert "WARN   BFD: a router would take 3 s" in site.sh(BALANCER, "hover doctor", check=False)
+    eventually(lambda: "WARN   BFD: a router would take 3 s" in site.sh(BALANCER, "hover doctor", check=False))

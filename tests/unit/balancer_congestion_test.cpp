@@ -102,6 +102,13 @@ TEST_F(Congestion, OneBalancerThatIsSentFarMoreThanItsPeersStays) {
   EXPECT_EQ(out_for, 0s);
 }
 
+TEST_F(Congestion, ASurgeThatOverfillsOnlyHalfOfTheLinksMovesNothing) {
+  carry(0.5, 10s);
+  extra = {capacity / 4, capacity / 4};
+  carry(0.98, 10s);
+  EXPECT_EQ(moved_for, 0s);
+}
+
 TEST_F(Congestion, ALossyLinkIsLeftForPeersThatHaveRoomEvenAfterAnOverload) {
   carry(0.5, 4s);
   carry(2, 4s);

@@ -20,6 +20,7 @@ constexpr Duration surge_time = 600ms;  // Queues that it fills have overflowed 
 
 constexpr double least_filling_rate = 500;  // Fewer packets fill no link.
 constexpr double far_more = 1.25;
+constexpr double about_as_much = 0.8;
 
 // Probes may take a quiet link up to this rate, which is 17 Mbit/s of them. On a busier one they get a share.
 constexpr double quiet_rate = 4'000;
@@ -48,8 +49,12 @@ void LinkLoad::review(const Reading& reading, Instant now) {
 
   if (is_losing_ && is_explained_by_load(reading.loss, now))
     congested_until_ = now + congestion_lingers + reading.round;
+  // A surge lasts while the link delivers far more than before it, and about as much as any peer's.
+  const double full = std::max(far_more * usual_, about_as_much * peers_.busiest_packets_per_s(now));
+  if (now < std::min(surges_until_, lost_at_) + time_to_hear_peers && rate_ * (1 - reading.loss) > full)
+    surges_until_ = now + surge_time;
   was_congested_ = now < congested_until_ || (was_congested_ && capacity_);
-  // A fault may come with a surge by chance, so a surge counts only until peers have had time to speak.
+  // A fault may come with a surge by chance, so the surge then counts only until peers have had time to speak.
   is_congested_ = now < congested_until_ || (is_losing_ && now < surges_until_ + time_to_hear_peers);
 }
 
