@@ -65,6 +65,10 @@ An entry's figures are those of its day. Current ones are in the manual, and [me
 | [health-at-scale](health-at-scale.md) | Balancers take turns to watch the gates, and tell each other |
 | [router-link](router-link.md) | Each balancer probes the service's address from ports that hash back to itself |
 | [measured-paths](measured-paths.md) | Delivery is counted by path and size, and losses are routed around |
+| [congestion](paths/congestion.md) | A full link gets no detour, and a move needs a peer with room; [what is next](paths/next.md) |
+| [stalls](health/stalls.md) | A host that answers late is short of CPU, and does not flap |
+| [real-networks](paths/real-networks.md) | IPsec, several gateways, many source ports and a floating address |
+| [other-routers](withdrawal/other-routers.md) | FRR, `/ready` and slow BFD |
 | [blackouts](blackouts.md) | A balancer starts sooner when its peers are down |
 | [tagged-messages](tagged-messages.md) | Messages have tagged fields, and one function picks their way |
 
@@ -267,6 +271,7 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [unconfirmed-boots](unconfirmed-boots.md) | `unconfirmed-boots-wait.patch` |
 | [firewall_on_a_second_service_goes_unseen](bugs/firewall_on_a_second_service_goes_unseen.md) | `firewall-of-every-service.patch` |
 | [reply-paths](reply-paths.md) | `probe-back-off.patch` |
+| [congestion](paths/congestion.md) | `remedies-off.patch` |
 | [measured-paths](measured-paths.md) | `stateless-paths.patch`, `reordering.py`, `reordering.toml` |
 | [wills](wills.md) | `dense_will.cpp` |
 | [handshake/shared-cookie](handshake/shared-cookie.md) | `shared_cookie.py` |

@@ -41,7 +41,8 @@ void LinkLoad::review(const Reading& reading, Instant now) {
   follow(rate_, static_cast<double>(more) / (elapsed / 1.0s), elapsed, memory_of_rate);
 
   // Repeats raise the rate too, but only after a loss.
-  if (!is_losing_ && rate_ > std::max({far_more * delivered_, far_more * usual_, least_filling_rate})) surges_until_ = now + surge_time;
+  if (!is_losing_ && rate_ > std::max({far_more * delivered_, far_more * usual_, least_filling_rate}))
+    surges_until_ = now + surge_time;
   const bool was_losing = std::exchange(is_losing_, 100 * reading.loss * (is_losing_ ? 2 : 1) >= Losses::least_percent);
   if (!is_losing_) follow(usual_, rate_, elapsed, memory_of_usual_rate);
   if (is_losing_ && !was_losing) capacity_ = delivered_ = usual_;
