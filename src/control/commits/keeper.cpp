@@ -129,6 +129,7 @@ void Keeper::plan(const FleetWitness& fleet, Instant now) {
   Draft draft(archive_, viewer_, unix_ms_, replica_.token(), controllers_);
   draft.hold_office();
   const bool is_joining = catch_up(draft, fleet);
+  if (first_settings_ && !lost_) draft.seed(*first_settings_);
   size_t taken = 0;
   size_t targets = 0;
   for (Request& request : waiting_) {
@@ -138,7 +139,6 @@ void Keeper::plan(const FleetWitness& fleet, Instant now) {
     targets += request.change->op == Op::restore ? max_targets : request.change->targets.size();
     ++taken;
   }
-  if (first_settings_ && !lost_) draft.seed(*first_settings_);
   if (!lost_ || is_joining || taken > 0) draft.note_office();
   if (const std::optional<Commit> commit = draft.commit()) replica_.propose(write_commit(*commit));
 }
