@@ -6,14 +6,11 @@
 #include "balancer/withdrawal/reference_gates.hpp"
 #include "fleet/base/build_packet.hpp"
 #include "fleet/base/release.hpp"
+#include "fleet/base/times.hpp"
 #include "fleet/set/endpoint_names.hpp"
 
 namespace hover {
 namespace {
-
-constexpr Duration router_greeting_interval = 100ms;  // Controllers are greeted with the routers.
-constexpr Duration peer_greeting_interval = 250ms;
-constexpr Duration report_interval = 1s;
 
 // A balancer that has not run at all for this long must catch up. After less, the next polls bring it up to date sooner
 // than it could leave and return. And a starved thread can be away for seconds, while its peers are probably as busy.
@@ -160,7 +157,7 @@ void Balancer::hear_status(const Received& message, const Status& status, Instan
   if (status.fitness) peers_.hear(from, *status.fitness, now);
   if (status.greeting) hear_greeting(message, *status.greeting, now);
   if (status.is_deaf) peers_.note_deaf(from, now);
-  if (status.has_lost_gate) peers_wait_until_ = now + peer_greeting_interval * 3 / 2;
+  if (status.has_lost_gate) peers_wait_until_ = now + times::peer_greeting_interval * 3 / 2;
   if (status.is_starved) peers_.note_starved(from, now);
   if (status.sick_paths) paths_.hear(from, *status.sick_paths, now);
   for (const Reach& page : status.reach) peers_.hear(from, page);
@@ -496,7 +493,7 @@ void Balancer::review_standing(Instant now) {
   const bool was_fit = is_fit();
 
   // One that hears no gate and no peer has nothing to compare. It takes the fault for its own, if it has peers at all.
-  const bool hears_nobody = self_check_.is_deaf() && now > heard_at_data_port_ + report_interval;
+  const bool hears_nobody = self_check_.is_deaf() && now > heard_at_data_port_ + times::balancer_report_interval;
   cut_off_ = hears_nobody && (cut_off_ || poller_.any_silent()) && peers_.count() != 0;
 
   const bool was_losing = paths_.load().is_losing();
@@ -538,8 +535,9 @@ void Balancer::tell_of_change() {
 // While it is behind it asks more often, so that it returns quickly if its peers fail. So does a new one, since no
 // peer can leave to it until the reference gates hear that its host has been tried.
 void Balancer::compare_through_reference_gates(Instant now) {
-  const bool is_urgent = withdrawal_.is_behind() || now < started_at_ + time_to_try_host + report_interval;
-  if (now < compared_at_ + (is_urgent ? peer_greeting_interval : report_interval)) return;
+  const bool is_urgent =
+      withdrawal_.is_behind() || now < started_at_ + time_to_try_host + times::balancer_report_interval;
+  if (now < compared_at_ + (is_urgent ? times::peer_greeting_interval : times::balancer_report_interval)) return;
   compared_at_ = now;
   Status status;
   if (withdrawal_.losses().any()) {
@@ -593,13 +591,13 @@ void Balancer::greet(Instant now) {
   if (now < greet_routers_at_ && now < greet_peers_at_) return;
   const Greeting greeting = stats().greeting;
   if (now >= greet_routers_at_) {
-    greet_routers_at_ = now + router_greeting_interval - tick_interval / 2;
+    greet_routers_at_ = now + times::router_greeting_interval - tick_interval / 2;
     for (const Ipv4 router : config_.routers) channel_.send(router, Status{.greeting = greeting});
     const Status status{.greeting = greeting, .wants_time = fleet_clock_.question(now)};
     for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, status);
   }
   if (now >= greet_peers_at_) {
-    greet_peers_at_ = now + peer_greeting_interval;
+    greet_peers_at_ = now + times::peer_greeting_interval;
     for (const Ipv4 peer : peers_.take_retired(now)) view_.tables().trusted.remove(peer);
     greet_peers(greeting, now);
     appoint_deputies(now);
@@ -651,7 +649,7 @@ void Balancer::pass_weights_on(Ipv4 peer, Instant now) {
 // Controllers and gates then say hello at the data port, and gates answer there. A quarter of the gates are told at
 // each greeting, so each is told once a second.
 void Balancer::tell_of_deafness() {
-  constexpr size_t turns = report_interval / peer_greeting_interval;
+  constexpr size_t turns = times::balancer_report_interval / times::peer_greeting_interval;
   for (const Ipv4 controller : uplink_.controllers()) channel_.send(controller, Status{.is_deaf = true});
   if (!exchange_.set()) return;
   const std::vector<Backend>& backends = exchange_.set()->set.backends;
@@ -662,7 +660,7 @@ void Balancer::tell_of_deafness() {
 }
 
 void Balancer::report(Instant now) {
-  report_at_ = now + report_interval;
+  report_at_ = now + times::balancer_report_interval;
   Status status{.report = NodeReport{release(), engine_, fault().substr(0, NodeReport::max_fault),
                                      health_.out_of_reach(NodeReport::max_gates)},
                 .fitness = fitness(),

@@ -1,17 +1,15 @@
 #include "balancer/peers.hpp"
 
 #include "fleet/base/ports.hpp"
+#include "fleet/base/times.hpp"
 
 namespace hover {
 namespace {
 
-constexpr Duration greeting_lifetime = 800ms;
 constexpr Duration watcher_lifetime = 10min;
 constexpr Duration unlisted_lifetime = 10min;
 constexpr Duration count_lifetime = 1500ms;
 
-// A router gives a balancer up about when its next greeting is this late. A gap that ends is believed less readily.
-constexpr Duration greeting_overdue = 400ms;
 constexpr Duration gap_that_routers_notice = 600ms;
 constexpr Duration rehash_lifetime = 4s;
 constexpr Duration time_to_start_together = 1s;
@@ -32,19 +30,21 @@ void Peers::hear(Ipv4 peer, const Greeting& greeting, Instant now) {
   Peer& known = peers_[peer];
   follow_service(known, greeting.ready, now);
   known.known_until = now + unlisted_lifetime;
-  known.heard_until = now + greeting_lifetime;
+  known.heard_until = now + times::peer_greeting_life;
   known.table_counter = greeting.ready ? greeting.table_counter : UINT64_MAX;
   known.table_digest = greeting.table_digest;
-  known.alive_until = greeting.ready ? now + greeting_lifetime : now;
+  known.alive_until = greeting.ready ? now + times::peer_greeting_life : now;
   const Fitness* fitness = known.fitness.at(now);
-  known.relays_until = greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + greeting_lifetime : now;
+  known.relays_until =
+      greeting.ready || (fitness != nullptr && fitness->still_relays) ? now + times::peer_greeting_life : now;
   if (now < known.counted_at + shortest_count) return;
   const double seconds = std::chrono::duration<double>(now - std::exchange(known.counted_at, now)).count();
   const auto rate_of = [&](uint64_t& total, uint64_t next) {
     return static_cast<double>(next - std::min(std::exchange(total, next), next)) / seconds;
   };
   known.packets_per_s = rate_of(known.forwarded, greeting.load.forwarded);
-  if (rate_of(known.dropped, greeting.load.dropped) > flood_drops_per_second) flooded_until_ = now + greeting_lifetime;
+  if (rate_of(known.dropped, greeting.load.dropped) > flood_drops_per_second)
+    flooded_until_ = now + times::peer_greeting_life;
 }
 
 void Peers::hear(Ipv4 peer, const Reach& reach) {
@@ -80,7 +80,7 @@ void Peers::note_watcher(Ipv4 peer, Instant now) {
 void Peers::note_deaf(Ipv4 peer, Instant now) {
   Peer& known = peers_[peer];
   known.known_until = now + unlisted_lifetime;
-  known.heard_until = known.deaf_until = now + greeting_lifetime;
+  known.heard_until = known.deaf_until = now + times::peer_greeting_life;
 }
 
 void Peers::note_starved(Ipv4 peer, Instant now) {
@@ -137,13 +137,13 @@ void Peers::note_rehash(Instant now) {
 }
 
 bool Peers::may_be_rehashing(Instant now) const {
-  return now < rehashing_until_ ||
-         std::ranges::any_of(
-             peers_,
-             [&](const auto& entry) {
-               const Duration quiet_for = now - entry.second.ready_at.value_or(now);
-               return quiet_for > greeting_overdue && quiet_for < greeting_overdue + rehash_lifetime;
-             });
+  return now < rehashing_until_ || std::ranges::any_of(
+                                       peers_,
+                                       [&](const auto& entry) {
+                                         const Duration quiet_for = now - entry.second.ready_at.value_or(now);
+                                         return quiet_for > times::peer_greeting_overdue &&
+                                                quiet_for < times::peer_greeting_overdue + rehash_lifetime;
+                                       });
 }
 
 bool Peers::is_deaf(Ipv4 peer, Instant now) const {

@@ -6,13 +6,12 @@
 #include "control/health/service_view.hpp"
 #include "fleet/base/release.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/base/times.hpp"
 
 namespace hover {
 namespace {
 
-constexpr Duration greet_interval = 250ms;
 constexpr Duration report_interval = 500ms;
-constexpr Duration settling_time = 1500ms;   // Every running balancer has greeted by then.
 constexpr Duration survey_patience = 1s;     // For the first answer of a gate that a change depends on.
 constexpr Duration trial_patience = 2500ms;  // For such a gate to try its server.
 constexpr Duration survey_interval = 30ms;
@@ -50,7 +49,7 @@ Controller::Controller(const Options& options, Instant now, Store store)
       signing_(options.signing),
       set_keys_(fingerprint(options.keys, options.signing)),
       signed_with_(set_keys_),
-      settled_at_(now + settling_time),
+      settled_at_(now + times::controller_settling),
       channel_(options.address, options.keys.control, options.seed),
       exchange_(channel_, options.keys.set),
       keeper_(store.options, std::move(store.saved), settings_in(config_), options.first_level),
@@ -352,7 +351,7 @@ void Controller::announce(Instant now) {
 }
 
 void Controller::greet_controllers(Instant now) {
-  greet_at_ = now + greet_interval;
+  greet_at_ = now + times::peer_greeting_interval;
   for (const Ipv4 controller : config_.controllers) {
     if (controller == address_) {
       controllers_.handle(address_, greeting(now), now);

@@ -1,5 +1,6 @@
 #include "gate/standing.hpp"
 
+#include "fleet/base/times.hpp"
 #include "fleet/messages/closing_services.hpp"
 #include "fleet/records/schema.hpp"
 #include "packet/hash.hpp"
@@ -8,11 +9,10 @@ namespace hover {
 namespace {
 
 // Nobody polls a backend that has left the set, so one that was cut off during its removal must ask.
-constexpr Duration forsaken_after = 5s;
+constexpr Duration forsaken_after = times::gate_forsaken_after;
 // A balancer that is cut off does, so a gate also asks while no controller polls it. That is every gate when the
 // controllers are down, so it asks seldom, and through no balancer.
-constexpr Duration unwatched_after = 10s;
-constexpr Duration longest_watch_interval = 2s;  // Each controller polls every gate in this time.
+constexpr Duration unwatched_after = times::gate_unwatched_after;
 // A balancer that is this far behind has no better source than the gates, of which about `helpers` serve it.
 constexpr Duration straggling_after = 2s;
 constexpr uint32_t helpers = 20;
@@ -266,7 +266,7 @@ std::optional<ConfirmedDrain> Member::confirm_drain(uint64_t told, Instant now) 
                         seeker_.good_until()};
 }
 
-bool Member::is_unwatched(Instant now) const { return now - watched_at_ > longest_watch_interval; }
+bool Member::is_unwatched(Instant now) const { return now - watched_at_ > times::longest_controller_round; }
 
 bool Member::is_forsaken(Instant now) const { return now - polled_at_ > forsaken_after; }
 

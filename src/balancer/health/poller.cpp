@@ -39,7 +39,7 @@ constexpr Duration fetch_time = 20ms;
 constexpr Duration out_of_touch_after = 3s;
 
 // As long as a gate claims a connection that it has aborted.
-constexpr Duration time_to_tell_departed = 1h;
+constexpr Duration time_to_tell_departed = times::time_to_tell_client;
 
 // Of new connections at one gate, between two polls.
 constexpr uint32_t largest_burst = 1'000;

@@ -39,7 +39,7 @@ constexpr double least_to_widen = 64;
 constexpr double recalls_per_second = 2'000;
 constexpr size_t most_unknown_to_recall = 256;
 // As long as a rebooted gate claims the connections that it has a record of.
-constexpr Duration reboot_remembered_for = 1h;
+constexpr Duration reboot_remembered_for = times::time_to_tell_client;
 
 // A packet that an heir has been shown needs a lookup only if the will lacks it, and one that a silent host claims only
 // if that host is about to answer. They get one while fewer orphans than this are waiting.

@@ -4,6 +4,7 @@
 
 #include "control/changes/edit.hpp"
 #include "fleet/base/text.hpp"
+#include "fleet/base/times.hpp"
 #include "fleet/messages/permit.hpp"
 #include "fleet/set/drain.hpp"
 #include "fleet/set/pool_doors.hpp"
@@ -25,14 +26,9 @@ constexpr Duration closing_time = 15s;  // For a live gate to close what is left
 constexpr Duration trial_time = 3s;
 // A starved gate examines its server less often, and finds a frozen one only at the 13th look.
 constexpr uint32_t trial_looks = 20;
-constexpr Duration reach_interval = 1s;   // Between a balancer's reports.
-constexpr Duration slowest_notice = 15s;  // The balancers of any fleet have missed a dead gate by then.
-constexpr Duration doubt_time = 30s;      // A gate or a server that is only restarting is back by then.
+constexpr Duration doubt_time = 30s;  // A gate or a server that is only restarting is back by then.
 constexpr Duration shunned_until_cut_off = 2s;
-constexpr Duration behind_until_outdated = 4s;  // Two of the longest rounds: a gate fetches the set after a poll.
 constexpr Duration first_survey_time = 1s;
-constexpr Duration word_lapse = word_life + 50ms;  // For a gate's slow clock, and the resets that it is just sending.
-constexpr Duration id_rest = 3h;  // Longer than TCP retransmits, or by default stays silent before its keepalives fail.
 constexpr Duration id_rest_on_node = 1min;
 
 std::span<const Door> each_of(const SharedDoors& doors) { return doors ? *doors : std::span<const Door>(); }
@@ -56,7 +52,7 @@ Duration GateWatch::Gate::drain_age(Instant now) const {
 // Silence is counted in polls and not in time, so a pause of this process makes no gate look dead.
 bool GateWatch::Gate::silent() const { return missed > silent_after_turns; }
 
-bool GateWatch::Gate::is_reached(Instant now) const { return now - reached_at < 2 * reach_interval; }
+bool GateWatch::Gate::is_reached(Instant now) const { return now - reached_at < 2 * times::balancer_report_interval; }
 
 bool GateWatch::Gate::lacks_its_entry() const {
   return backend.state == BackendState::active && status && !status->accepting && status->applied < backend.changed_at;
@@ -71,8 +67,8 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
   std::optional<Ill> ill;  // One that the gate cannot know of.
   if (gate.cut_off && reach_is_told_) ill = Ill::cut_off;
   if (blocked_.contains(gate.backend.address)) ill = Ill::data_path;
-  if (gate.lacks_its_entry() && gate.status_at - gate.entry_seen >= behind_until_outdated) ill = Ill::outdated;
-  const bool has_had_time = gate.status_at - gate.doors_seen >= behind_until_outdated;
+  if (gate.lacks_its_entry() && gate.status_at - gate.entry_seen >= times::gate_outdated_after) ill = Ill::outdated;
+  const bool has_had_time = gate.status_at - gate.doors_seen >= times::gate_outdated_after;
   if (!ill && !has_had_time && gate.pool_doors && each_of(gate.tried).empty()) return {GateHealth::unknown};
   if (ill || (has_had_time && !gate.has_tried_every_door())) {
     found.health = GateHealth::ailing;
@@ -88,7 +84,7 @@ HealthSurvey::Entry GateWatch::examine(const Gate& gate) const {
 bool GateWatch::is_serving(const Gate& gate) const {
   if (!gate.well_since || gate.status_at - *gate.well_since < trial_time) return false;
   if (gate.looks && *gate.looks - gate.looks_when_well < trial_looks) return false;
-  return !reach_is_told_ || gate.reached_at - *gate.well_since >= trial_time - reach_interval;
+  return !reach_is_told_ || gate.reached_at - *gate.well_since >= trial_time - times::balancer_report_interval;
 }
 
 void GateWatch::tell_news(Gate& gate) {
@@ -386,7 +382,7 @@ bool GateWatch::was_narrowed_by(Ipv4 address, uint64_t counter) const {
 bool GateWatch::may_be_closing(Ipv4 address, Instant by, Instant now) const {
   const Gate* gate = find(address);
   if (gate == nullptr || gate->permit_scope.has_left || !gate->narrowing) return false;
-  if (now >= std::min(by, gate->narrowing->at) + word_lapse) return false;
+  if (now >= std::min(by, gate->narrowing->at) + times::permit_lapse) return false;
   return !gate->status || gate->status->applied < gate->narrowing->concerns;
 }
 
@@ -514,8 +510,9 @@ std::vector<BackendView> GateWatch::view(Instant now) const {
     view.is_in_doubt =
         gate.backend.state == BackendState::active &&
         (is_counting || (!gate.well_since && now - std::max(gate.well_at, gate.entry_seen) < doubt_time));
-    view.is_heard_elsewhere = gate.silent() && gate.is_reached(now) &&
-                              gate.reached_at - std::max(gate.status_at, gate.entry_seen) > slowest_notice;
+    view.is_heard_elsewhere =
+        gate.silent() && gate.is_reached(now) &&
+        gate.reached_at - std::max(gate.status_at, gate.entry_seen) > times::dead_gate_noticed_after;
     view.deadline = deadline_of(gate.backend.drain, fleet_deadline_);
     if (gate.drain_confirmed()) view.drain_left = std::max(Duration{}, view.deadline - gate.drain_age(now));
   }
@@ -561,7 +558,7 @@ std::vector<Ipv4> GateWatch::switched_off() const {
 std::vector<Ipv4> GateWatch::unreached(Instant now) const {
   std::vector<Ipv4> addresses;
   for (const Gate& gate : gates_) {
-    const bool has_had_time = now - gate.entry_seen >= 2 * reach_interval;
+    const bool has_had_time = now - gate.entry_seen >= 2 * times::balancer_report_interval;
     if (reach_is_told_ && gate.backend.is_member() && !gate.drained() && !gate.is_reached(now) &&
         (has_had_time || gate.silent()))
       addresses.push_back(gate.backend.address);
@@ -573,7 +570,7 @@ uint64_t GateWatch::resting_from(Instant now) const {
   uint64_t earliest = set_ ? set_->set.counter + 1 : 0;
   for (const Gate& gate : gates_) {
     if (gate.backend.state != BackendState::abandoned) continue;
-    if (now - gate.entry_seen < id_rest) earliest = std::min(earliest, gate.backend.changed_at);
+    if (now - gate.entry_seen < times::id_rest) earliest = std::min(earliest, gate.backend.changed_at);
   }
   return earliest;
 }

@@ -3,19 +3,18 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include "fleet/base/times.hpp"
 
 namespace hover {
 namespace {
 
-constexpr Duration down_after = 2s;
 constexpr Duration forget_after = 10min;
-constexpr Duration reach_lapse = 5s;
 constexpr Duration sample_interval = 1s;
 constexpr size_t max_history = 16'384;
 
 }  // namespace
 
-bool NodeWatch::Node::up(Instant now) const { return view.greeting && now - heard_at < down_after; }
+bool NodeWatch::Node::up(Instant now) const { return view.greeting && now - heard_at < times::node_down_after; }
 
 NodeWatch::NodeWatch(const std::vector<Ipv4>& configured) {
   for (const Ipv4 address : configured) nodes_[address] = {.view = {address}, .configured = true};
@@ -55,7 +54,7 @@ void NodeWatch::handle(Ipv4 from, const SickPaths& paths) {
 uint64_t NodeWatch::note_reach(Ipv4 from, Instant now) {
   const auto node = nodes_.find(from);
   if (node == nodes_.end()) return 0;
-  node->second.tells_reach_until = now + reach_lapse;
+  node->second.tells_reach_until = now + times::reach_life;
   return node->second.view.greeting.value_or(Greeting{}).version.counter;
 }
 

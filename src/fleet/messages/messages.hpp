@@ -61,8 +61,7 @@ struct DrainAge {
 struct Poll {
   static constexpr uint8_t type = 5;
 
-  // Between one balancer's polls of a healthy gate. That is how long a cut between the two can go unnoticed.
-  static constexpr Duration longest_round = 3200ms;
+  static constexpr Duration longest_round = times::longest_poll_round;
 
   uint32_t serial = 0;
   Version version;

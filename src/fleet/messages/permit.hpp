@@ -2,12 +2,12 @@
 #pragma once
 
 #include "fleet/base/time.hpp"
+#include "fleet/base/times.hpp"
 #include "fleet/channel/crypto.hpp"
 
 namespace hover {
 
-// From when the gate asked, on its own clock.
-inline constexpr Duration word_life = 3s;
+inline constexpr Duration word_life = times::permit_life;
 // The most balancers that a question may pass through.
 inline constexpr size_t max_word_relays = 8;
 

@@ -7,12 +7,13 @@
 #include <span>
 #include <utility>
 
+#include "fleet/base/times.hpp"
 #include "gate/claims/connection_table.hpp"
 #include "gate/host.hpp"
 
 namespace hover {
 
-inline constexpr Duration time_to_tell_client = 1h;
+inline constexpr Duration time_to_tell_client = times::time_to_tell_client;
 
 // Makes one file of two that Claims::store() gave. Either may be cut short or damaged.
 [[nodiscard]] Bytes join_stored_claims(ByteView earlier, ByteView later);

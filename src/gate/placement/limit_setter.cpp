@@ -3,11 +3,11 @@
 #include <algorithm>
 #include <cmath>
 #include <utility>
+#include "fleet/base/times.hpp"
 
 namespace hover {
 namespace {
 
-constexpr Duration bound_life = 5s;         // Over two of a controller's longest rounds.
 constexpr Duration booking_life = 2s;       // Few handshakes take longer.
 constexpr uint32_t places_per_spare = 100;  // Spares are for clients that come late, or without a booking.
 constexpr uint32_t unreachable_cap = 1U << 29;
@@ -22,7 +22,7 @@ constexpr double most_excess = 1U << 30;
 void LimitSetter::hear_bound(uint32_t bound, Instant now) {
   if (bound == 0) return;
   bound_ = bound;
-  bound_until_ = now + bound_life;
+  bound_until_ = now + times::connection_bound_life;
 }
 
 // The programs count answered SYNs, so a connection stands for as many as it has lately taken to make one. Otherwise a

@@ -11,7 +11,7 @@ constexpr Duration suspect_after = 2500ms;       // Two heartbeats have been mis
 constexpr Duration believe_hint_after = 1200ms;  // One has. A gate that is alive closes its connections itself.
 constexpr Duration longest_ask_interval = 4s;
 constexpr Duration keep_silent_for = 24h;
-constexpr Duration keep_ended_for = 1h;  // As long as balancers keep a departed gate's claims.
+constexpr Duration keep_ended_for = times::time_to_tell_client;  // As long as balancers keep a departed gate's claims.
 
 // Polls and lookups wait for a tick, so it does a few milliseconds of this work at most.
 constexpr size_t most_told_per_tick = 400;
