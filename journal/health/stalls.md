@@ -14,7 +14,7 @@ an answer and healthy at its next, and each change moves SYNs on every balancer.
 | A reduced weight | It needs a table for each balancer's opinion, or a bounce for each SYN. Not built |
 | Late answers as evidence | Built. Only a host that was there all along answers the polls that it seemed to miss |
 
-After its second stall a gate is *unsteady*. It ranks with lossy gates, so it gets no SYNs while half of its pool is steady, and its silence is believed only after 2 s more.
+After its second stall a gate is *unsteady*. It ranks with lossy gates, so it gets no SYNs while half of its pool is steady, and its silence is believed only after 1 s more.
 "Fewer new connections" is thus none, or its whole share if most are stalling. All of it is in `HealthBoard`, so routes and lookups still see the raw silence.
 
 The hold was first 3.5 s. Simulated seed 208 then failed promise 5, which is judged 2.8 s after the faults stop. It is now 2 s, and follows the stalls' spacing only from the sixth.
@@ -30,7 +30,10 @@ One run each, with the lab's new `stall` event, four balancers and eight backend
 
 In the second the balancers stall too, so they send too few polls to give a gate up. No balancer withdrew in either. 0.6.1 was not run with this event.
 
-While a balancer's own link loses packets, any silence gets the same 2 s. At 67% loss a unit test still saw one gate in ten seconds outlast that.
+Those runs had 2 s in place of that 1 s.
+
+While congested links lose packets, any silence gets 2 s. At 67% loss a unit test saw one gate in ten seconds outlast that, and nine outlast 1 s. Its first form allowed none, and was loosened to two before it was ever committed to the main line.
+A mere surge, or a lossy link, first earned the 2 s too. The independent check then found a blocked backend left out after 2.5 s, behind a flood that lost nothing. Three simulated seeds kept a crashed backend for 2 s, since the loss of their weather was still remembered.
 
 ## Two counts from the same run
 

@@ -14,6 +14,8 @@ Read [congestion](congestion.md), [stalls](../health/stalls.md), [real networks]
 6. An idle balancer takes 2.5% of a core. Let the control thread sleep between deadlines, and let the repair thread skip a round in which `RouteWatch` heard nothing.
 7. Controllers still log each silence of a stalling gate. `bad_checksum` is not traced.
 8. Smaller: DSCP on control messages, drivers that drop the carrier at each swap of a program, an error in `NLMSG_DONE`, a check of `rx-flow-hash` in `doctor`, and an address that nobody announces reading `open`.
+9. Two rare simulated failures with `--deaths`, on builds that have gone. One kept a detour to a backend that crashed 0.3 s after its blocked port had opened; a silent gate keeps its last way on purpose, so the check may be wrong.
+   In the other, a balancer was never ready again for "the link from its router loses many packets". It is not traced; such a balancer stays out for 30 s.
 
 ## Traps
 

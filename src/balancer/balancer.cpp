@@ -499,7 +499,7 @@ void Balancer::review_standing(Instant now) {
   const bool was_losing = paths_.load().is_losing();
   paths_.review_load(engine_counts_.forwarded + outbox_.forwarded, router_link_.seen_percent() / 100.0,
                      poller_.interval(), now);
-  health_.set_lossy(paths_.load().may_be_full() || paths_.load().is_losing());
+  health_.set_lossy(paths_.load().is_congested() && paths_.load().is_losing());
 
   Withdrawal::Measurements measured{poller_.losses(), handicap(), poller_.regained(), poller_.interval()};
   measured.is_congested = paths_.load().is_congested();

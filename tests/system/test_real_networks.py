@@ -32,7 +32,8 @@ def serve(site, backends, balancer_options=""):
         site.start_gate(host)
     site.operate(f"backend add {' '.join(backends)}")
     eventually(lambda: "is ready" in site.sh(BALANCER, "cat /run/windhover-balancer.log"))
-    site.calls(PHONES, [IPV4, IPV6])
+    for address in IPV4, IPV6:
+        eventually(lambda: {call.backend for call in site.calls(PHONES, [address] * 20)} == set(backends))
 
 
 def require_esp(site, host, source, destination, only=""):

@@ -8,8 +8,9 @@
 namespace hover {
 namespace {
 
-// A backend that crashes in an overload is left out this much later.
-constexpr Duration longest_excuse = 2s;
+// A backend that crashes is left out this much later. The first still keeps that within 2 s in a small fleet.
+constexpr Duration excuse_for_a_stall = 1s;
+constexpr Duration excuse_in_congestion = 2s;
 
 bool is_lost(const Condition& condition) {
   return condition.contact != Condition::Contact::answers || condition.doubted;
@@ -101,7 +102,7 @@ void HealthBoard::set(const Backend& backend, Condition condition) {
   Condition& known = conditions_[index_of(backend.id)];
   if (condition == known) return;
   if (is_lost(condition) && !is_lost(known) && known.heard && (is_lossy_ || is_unsteady(backend.id)))
-    troubles_[backend.id].excused_until = now_ + longest_excuse;
+    troubles_[backend.id].excused_until = now_ + (is_lossy_ ? excuse_in_congestion : excuse_for_a_stall);
   known = std::move(condition);
   believe(backend);
 }
