@@ -14,7 +14,7 @@ an answer and healthy at its next, and each change moves SYNs on every balancer.
 | A reduced weight | It needs a table for each balancer's opinion, or a bounce for each SYN. Not built |
 | Late answers as evidence | Built. Only a host that was there all along answers the polls that it seemed to miss |
 
-After its second stall a gate is *unsteady*. It ranks with lossy gates, so it gets no SYNs while half of its pool is steady, and its silence is believed only after 1 s more.
+After its second stall a gate is *unsteady*. It ranks with lossy gates, so it gets no SYNs while half of its pool is steady, and its silence is believed only after 0.8 s more.
 "Fewer new connections" is thus none, or its whole share if most are stalling. All of it is in `HealthBoard`, so routes and lookups still see the raw silence.
 
 The hold was first 3.5 s. Simulated seed 208 then failed promise 5, which is judged 2.8 s after the faults stop. It is now 2 s, and follows the stalls' spacing only from the sixth.
@@ -30,10 +30,13 @@ One run each, with the lab's new `stall` event, four balancers and eight backend
 
 In the second the balancers stall too, so they send too few polls to give a gate up. No balancer withdrew in either. 0.6.1 was not run with this event.
 
-Those runs had 2 s in place of that 1 s.
+Those runs had 2 s in place of that 0.8 s.
 
-While congested links lose packets, any silence gets 2 s. At 67% loss a unit test saw one gate in ten seconds outlast that, and nine outlast 1 s. Its first form allowed none, and was loosened to two before it was ever committed to the main line.
-A mere surge, or a lossy link, first earned the 2 s too. The independent check then found a blocked backend left out after 2.5 s, behind a flood that lost nothing. Three simulated seeds kept a crashed backend for 2 s, since the loss of their weather was still remembered.
+While congested links lose packets, any silence gets the same time. At 67% loss, a unit test counts 54 changes to unhealthy in ten seconds with no excuse, 11 with 0.8 s, and one with 2 s.
+But a backend that stops serving is promised to be left out within 2 s, and that comes first. So the test's bound, which began at none, went to two and is now 20, and its crash must be found in 2 s, not 3.5.
+A host that stalls for over about 1.4 s at a time still flaps.
+
+A mere surge, or a lossy link, first earned 2 s too. The independent check then found a blocked backend left out after 2.5 s, behind a flood that lost nothing. Three simulated seeds kept a crashed backend for 2 s, since the loss of their weather was still remembered.
 
 ## Two counts from the same run
 

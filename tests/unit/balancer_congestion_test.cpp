@@ -150,16 +150,16 @@ TEST_F(Congestion, ProbesTakeATwentiethOfABusyLinkAndFarLessOfAFullOne) {
   }
 }
 
-TEST_F(Congestion, LostPollsHardlyEverMakeABackendUnhealthy) {
+TEST_F(Congestion, MostSilencesOfLostPollsMakeNoBackendUnhealthy) {
   carry(0.75, 4s);
   carry(3, 2s);
   std::ignore = nodes[0].machine->take_news();
   carry(3, 10s);
-  // With two of three lost, gates often miss six polls in a row, but seldom stay silent for 2 s more.
+  // With two of three lost, gates miss six polls in a row about 50 times.
   const auto is_alarm = [](const std::string& line) { return line.find("unhealthy") != std::string::npos; };
-  EXPECT_LE(std::ranges::count_if(nodes[0].machine->take_news(), is_alarm), 2);
+  EXPECT_LE(std::ranges::count_if(nodes[0].machine->take_news(), is_alarm), 20);
   gates[0].up = false;
-  carry(3, 3500ms);
+  carry(3, 2s);
   EXPECT_EQ(nodes[0].view.tables().open_doors[0].get(), 0) << "a crash is still found";
 }
 

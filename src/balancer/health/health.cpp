@@ -8,9 +8,8 @@
 namespace hover {
 namespace {
 
-// A backend that crashes is left out this much later. The first still keeps that within 2 s in a small fleet.
-constexpr Duration excuse_for_a_stall = 1s;
-constexpr Duration excuse_in_congestion = 2s;
+// A backend that crashes in an overload is left out this much later, which must still be within the promised 2 s.
+constexpr Duration longest_excuse = 800ms;
 
 bool is_lost(const Condition& condition) {
   return condition.contact != Condition::Contact::answers || condition.doubted;
@@ -102,7 +101,7 @@ void HealthBoard::set(const Backend& backend, Condition condition) {
   Condition& known = conditions_[index_of(backend.id)];
   if (condition == known) return;
   if (is_lost(condition) && !is_lost(known) && known.heard && (is_lossy_ || is_unsteady(backend.id)))
-    troubles_[backend.id].excused_until = now_ + (is_lossy_ ? excuse_in_congestion : excuse_for_a_stall);
+    troubles_[backend.id].excused_until = now_ + longest_excuse;
   known = std::move(condition);
   believe(backend);
 }
