@@ -18,6 +18,27 @@ int64_t ahead_of_pace(const Drain& drain, int64_t held, std::vector<Micros> clos
   return worst;
 }
 
+struct Progress {
+  int64_t held = 0;
+  std::vector<Micros> closes;
+};
+
+std::map<const Drain*, Progress> progress_of_drains(const Run& run) {
+  std::map<const Drain*, Progress> drains;
+  for (const JoinedConnection& connection : run.connections) {
+    for (const Drain& drain : run.history.backend(connection.backend).drains) {
+      if (drain.paced_from >= drain.deadline || connection.call->ended_at() < drain.paced_from) continue;
+      if (connection.held_from() >= drain.end_requested) continue;
+      ++drains[&drain].held;
+      const Micros lost = reset_at(connection, run).value_or(end_of_time);
+      const bool paced = lost >= drain.paced_from && lost < std::min(drain.deadline, drain.forced);
+      if (paced && !run.history.backend(connection.backend).crashed.contains(lost))
+        drains[&drain].closes.push_back(lost);
+    }
+  }
+  return drains;
+}
+
 }  // namespace
 
 // A client learns late that its connection is over, so only those that last another second count against a cap.
@@ -34,22 +55,7 @@ void judge_occupancy(const Run& run, Report& report) {
 }
 
 void judge_paced_drains(const Run& run, Report& report) {
-  struct Progress {
-    int64_t held = 0;
-    std::vector<Micros> closes;
-  };
-  std::map<const Drain*, Progress> drains;
-  for (const JoinedConnection& connection : run.connections) {
-    for (const Drain& drain : run.history.backend(connection.backend).drains) {
-      if (drain.paced_from >= drain.deadline || connection.call->ended_at() < drain.paced_from) continue;
-      if (connection.held_from() >= drain.end_requested) continue;
-      ++drains[&drain].held;
-      const Micros lost = reset_at(connection, run).value_or(end_of_time);
-      const bool paced = lost >= drain.paced_from && lost < std::min(drain.deadline, drain.forced);
-      if (paced && !run.history.backend(connection.backend).crashed.contains(lost))
-        drains[&drain].closes.push_back(lost);
-    }
-  }
+  std::map<const Drain*, Progress> drains = progress_of_drains(run);
   // All drains share one exchange, since each costs a round trip between the machines.
   struct Close {
     size_t drain;

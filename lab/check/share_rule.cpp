@@ -105,6 +105,13 @@ void pool_landings(Panel& panel, Accounts& accounts) {
   panel.add_up(counts);
 }
 
+void pool_connections(Panel& panel, std::map<int, DuePerWeight>& by_service) {
+  std::vector<int64_t*> counts;
+  for (auto& [service, due] : by_service) due.list_counts(counts);
+  panel.add_up(counts);
+  for (auto& [service, due] : by_service) due.sum_up();
+}
+
 Accounts settle_accounts(const Run& run) {
   absl::flat_hash_map<uint32_t, std::vector<Stint>> stints;
   absl::flat_hash_map<uint32_t, std::vector<Stint>> accounted;  // The parts of them for which a backend answers.
@@ -130,10 +137,7 @@ Accounts settle_accounts(const Run& run) {
     }
   }
 
-  std::vector<int64_t*> counts;
-  for (auto& [service, due] : by_service) due.list_counts(counts);
-  run.panel.add_up(counts);
-  for (auto& [service, due] : by_service) due.sum_up();
+  pool_connections(run.panel, by_service);
   for (const auto& [address, of_backend] : accounted) {
     const DuePerWeight& due = by_service[run.service_at(address)];
     for (const Stint& stint : of_backend) accounts[stint.weight][address].due += stint.weight * due.during(stint.span);

@@ -167,7 +167,7 @@ void ControllerNode::call_etcd(bool writes, auto perform, Reply failure, auto ha
 
   const auto reply = std::make_shared<Reply>();
   if (arrives) {
-    world.time.after(delay, [this, perform, reply] { *reply = perform(); });
+    world.time.after(delay, [perform, reply] { *reply = perform(); });
   }
   after(times_out ? store_timeout : 2 * delay, [this, reply, times_out, failure, handle] {
     handle(times_out ? failure : *reply);

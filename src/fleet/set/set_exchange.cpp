@@ -14,11 +14,7 @@ constexpr int offers_of_a_refused_copy = 10;
 }  // namespace
 
 SetExchange::SetExchange(Channel& channel, std::vector<VerifyingKey> keys, Ipv4 gate)
-    : channel_(channel),
-      keys_(std::move(keys)),
-      shelf_(!gate),
-      server_(channel, shelf_),
-      fetcher_(channel, shelf_, gate) {
+    : keys_(std::move(keys)), shelf_(!gate), server_(channel, shelf_), fetcher_(channel, shelf_, gate) {
   channel.set_node_finder([this](Ipv4 alias) { return set() ? set()->node_of(alias) : Ipv4{}; });
 }
 

@@ -71,7 +71,6 @@ class SetExchange {
  private:
   bool follow();
 
-  Channel& channel_;
   std::vector<VerifyingKey> keys_;
   Shelf shelf_;
   CopyServer server_;
