@@ -77,6 +77,17 @@ DestroyRequest request_to_destroy(const Address& service, const SocketEntry& soc
   return request;
 }
 
+SocketEntry entry_of(const nlmsghdr& answer, const Flow& flow, bool with_silence) {
+  const inet_diag_msg& socket = socket_in(answer);
+  return {flow,
+          is_live(socket),
+          has_finished(socket),
+          has_finished(socket) && still_reads(answer),
+          with_silence ? silence_in(answer) : 0,
+          socket.id.idiag_if,
+          {socket.id.idiag_cookie[0], socket.id.idiag_cookie[1]}};
+}
+
 }  // namespace
 
 TcpSockets::TcpSockets() : netlink_(NETLINK_SOCK_DIAG) {}
@@ -102,13 +113,7 @@ SocketDump TcpSockets::list(const HeldAddresses& held, bool with_silences) {
                       ntohs(socket.id.idiag_sport), held.called_at(own)};
       if (held.contains(flow.client)) callers.emplace(flow.service_port, flow.client_port);
       if (!held.contains(own) || is_probe(flow)) return;
-      const SocketEntry entry{flow,
-                              is_live(socket),
-                              has_finished(socket),
-                              has_finished(socket) && still_reads(answer),
-                              with_silences ? silence_in(answer) : 0,
-                              socket.id.idiag_if,
-                              {socket.id.idiag_cookie[0], socket.id.idiag_cookie[1]}};
+      const SocketEntry entry = entry_of(answer, flow, with_silences);
       if (held.contains(flow.client) || std::ranges::find(hosts_own, flow.client) != hosts_own.end()) {
         from_host.emplace_back(own, entry);
       } else {

@@ -52,6 +52,22 @@ std::vector<unsigned> indexes_of(std::span<const Link> links) {
   return indexes;
 }
 
+std::set<unsigned> devices_toward(std::span<const Address> addresses) {
+  std::set<unsigned> devices;
+  for (const Address& address : addresses) {
+    if (const auto route = route_to_address(address); route && !route->local)
+      devices.insert(if_nametoindex(route->device.c_str()));
+  }
+  return devices;
+}
+
+// `own_program` is the id of this process's, for packets that come in.
+void detach_earlier_gate(const Link& link, uint32_t own_program) {
+  const uint32_t attached = attached_filter({link.index, Side::ingress, gate_filter_priority});
+  if (attached == 0 || attached == own_program) return;
+  for (const Side side : sides) detach_filter({link.index, side, gate_filter_priority});
+}
+
 // Notes why `work` failed, if the host's own state is the reason.
 void attempt(std::vector<std::string>& faults, auto work) {
   try {
@@ -314,17 +330,11 @@ bool HostSetup::take_stray_replies() const {
 // So is each by which the host's own calls leave. While its routes are gone, a device that was the fleet's keeps the
 // filters of this process.
 void HostSetup::tend_other_devices(std::span<const Link> devices) {
-  for (const Address& address : plan_.addresses) {
-    if (const auto route = route_to_address(address); route && !route->local)
-      ways_to_services_.insert(if_nametoindex(route->device.c_str()));
-  }
+  ways_to_services_.merge(devices_toward(plan_.addresses));
   std::optional<std::string> unguarded;
   for (const Link& link : list_links()) {
     if (link.index == programs_.local().own_device || link.index == loopback_index) continue;
-    const uint32_t attached = attached_filter({link.index, Side::ingress, gate_filter_priority});
-    if (attached != 0 && attached != programs_.object().program_id(GatePrograms::in)) {
-      for (const Side side : sides) detach_filter({link.index, side, gate_filter_priority});
-    }
+    detach_earlier_gate(link, programs_.object().program_id(GatePrograms::in));
     const FilterPlace guard{link.index, Side::egress, guard_filter_priority};
     const bool is_fleets = is_among(devices, link);
     const bool is_used = is_fleets || plan_.ways_out.contains(link.index) || attached_filter(guard) != 0;
