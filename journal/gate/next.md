@@ -6,7 +6,7 @@ Read [foreign-address](../own_calls/foreign-address.md), [direct-replies](direct
 
 - **Going back.** A masqueraded container's calls that 0.7.0 opened on the container's own host hang if that gate returns to 0.6.1. All other calls survive both ways. The marked case of `test_own_calls_outlive_an_upgrade.py` shows it.
 - A container that is neither routed nor masqueraded can no longer call its host's server at the service's address. Nor can a host with no route to that address, or while no balancer is up. The changelog has the step.
-- A firewall's SYN proxy hangs a family's clients if the host has no route to the service in that family, and health does not see it. The lab's backends have none for IPv6, so its test now adds one. A last-resort route into `hover0` would cure it.
+- A firewall's SYN proxy hangs a family's clients if the host has no route to the service in that family, and health does not see it. The lab's backends have none for IPv6, and that case is now marked. A last-resort route into `hover0` would cure it, if `hover_gate_out` turned what comes by it. But an own call with no source yet must not take that route: IPv4 would give it the service's address, and so the host's own server.
 - A host that keeps the service's address on `lo` keeps its own calls, for any pool. The package refuses to upgrade such a host, and the manual says to take it off. `doctor` should say so too.
 - A forged segment from the service's address now reaches a host's own call, as it would any client's.
 - A fake SYN costs a fifth more, since each answer has a route lookup of its own.
