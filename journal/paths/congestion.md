@@ -56,7 +56,7 @@ A wrong guess: the slow undo was put down to the rule for deep queues, which hid
 
 ## What was seen
 
-The scenarios are in `lab/scenarios/congestion`. Their limit spares only BFD, so it is harsher than the one above. Each row is one run, and the overload ends at 12 s.
+The scenarios are in `lab/scenarios/congestion`. Their limit spares only BFD, so it is harsher than the one above. Each row is one run, and the overload ends at 12 s. All ran while a silence was [excused](../health/stalls.md) for 2 s, and not 0.8 s.
 
 | Scenario | Waits over 100 ms: in each second of it; at 12 s; at 13 s; later | Broken | Withdrawals | Build |
 | --- | --- | --- | --- | --- |

@@ -93,8 +93,8 @@ struct Folder {
   }
   // Links to the endpoints' namespaces.
   [[nodiscard]] std::filesystem::path namespaces() const { return memory() / "netns"; }
-  [[nodiscard]] std::filesystem::path endpoint_namespace(int backend, int endpoint) const {
-    return namespaces() / (std::to_string(backend) + "-" + std::to_string(endpoint));
+  [[nodiscard]] std::filesystem::path endpoint_namespace(int host, int endpoint) const {
+    return namespaces() / (std::to_string(host) + "-" + std::to_string(endpoint));
   }
   // It exists from time 0.
   [[nodiscard]] std::filesystem::path begun() const { return memory() / "begun"; }

@@ -146,18 +146,7 @@ void ExitFinder::write_next_hops(Survey& survey, std::span<const Link> cards) {
       }
       written_.push_back(address);
     }
-    const bool is_clear = !survey.ipsec.covers_sent_to(address);
-    const bool has_one_hop = way.by_path.size() == 1;
-    uint64_t choices = 0;
-    for (uint32_t path = 0; path < path_count && is_clear && !has_one_hop; ++path) {
-      if (const std::optional<Hop>& hop = way.by_path[path])
-        choices |= place_gateway(survey, cards, address, *hop) << 4 * path;
-    }
-    // A path finds an Exit all through a change.
-    if (choices != 0) place->choices.set(choices);
-    write(survey, cards, address, is_clear && has_one_hop ? way.by_path.front() : std::nullopt, place->only);
-    place->choices.set(choices);
-    place->address.set(address.value);
+    write_way(survey, cards, address, way, *place);
     for (const std::optional<Hop>& hop : way.by_path)
       all_are_routed &= hop && hop->neighbour && hop->neighbour != Address::of(address);
   }
@@ -174,6 +163,22 @@ void ExitFinder::write_next_hops(Survey& survey, std::span<const Link> cards) {
   for (size_t place = 0; place < gateways_.size(); ++place) {
     if (!survey.gateways_written[place]) gateways_.at(place).reset();
   }
+}
+
+void ExitFinder::write_way(Survey& survey, std::span<const Link> cards, Ipv4 address, const Way& way,
+                           Exits::NextHop& place) {
+  const bool is_clear = !survey.ipsec.covers_sent_to(address);
+  const bool has_one_hop = way.by_path.size() == 1;
+  uint64_t choices = 0;
+  for (uint32_t path = 0; path < path_count && is_clear && !has_one_hop; ++path) {
+    if (const std::optional<Hop>& hop = way.by_path[path])
+      choices |= place_gateway(survey, cards, address, *hop) << 4 * path;
+  }
+  // A path finds an Exit all through a change.
+  if (choices != 0) place.choices.set(choices);
+  write(survey, cards, address, is_clear && has_one_hop ? way.by_path.front() : std::nullopt, place.only);
+  place.choices.set(choices);
+  place.address.set(address.value);
 }
 
 uint64_t ExitFinder::place_gateway(Survey& survey, std::span<const Link> cards, Ipv4 next_hop, const Hop& hop) {

@@ -46,6 +46,7 @@ class ExitFinder {
   void write_cards(const Survey& survey, std::span<const Link> cards);
   void write_next_hops(Survey& survey, std::span<const Link> cards);
   [[nodiscard]] std::optional<uint32_t> hello_outlet(const Survey& survey, const Link& card);
+  void write_way(Survey& survey, std::span<const Link> cards, Ipv4 address, const Way& way, Exits::NextHop& place);
   // Its place among Exits::gateways, or zero if there is none left.
   [[nodiscard]] uint64_t place_gateway(Survey& survey, std::span<const Link> cards, Ipv4 next_hop, const Hop& hop);
   void write(Survey& survey, std::span<const Link> cards, Ipv4 next_hop, const std::optional<Hop>& hop,
