@@ -45,6 +45,25 @@ struct Storm : ::testing::Test {
     }
   }
 
+  // One step's arrivals and logins.
+  void serve(std::multiset<Instant>& redials) {
+    for (; !redials.empty() && *redials.begin() <= now; redials.erase(redials.begin())) {
+      Server& server = servers[random() % servers.size()];
+      if (server.waiting == server.backlog) {
+        ++refused;
+        redials.insert(now + 1s);
+        continue;
+      }
+      ++server.waiting;
+      server.meter.note_opened({*parse_address("198.51.100.1"), 1, 443});
+    }
+    for (Server& server : servers) {
+      server.credit = std::min<double>(server.credit + server.per_second * (step / 1.0s), server.waiting);
+      for (; server.credit >= 1; --server.credit) --server.waiting;
+      longest_wait_s = std::max(longest_wait_s, server.waiting / server.per_second);
+    }
+  }
+
   // Returns the seconds until the servers, but for the first `ill`, have accepted them all.
   double run(uint32_t clients, Duration backoff = {}, size_t ill = 0) {
     const Instant began = now;
@@ -62,21 +81,7 @@ struct Storm : ::testing::Test {
       if (tick % 10 == 0) pace = pacer.take({1}, notice, set, now).value().per_second.value();
       for (due += pace * (step / 1.0s); due >= 1 && clients != 0; --due, --clients)
         redials.insert(now + 100ms + (100ms + backoff) * static_cast<int>(random() % 1000) / 1000);
-      for (; !redials.empty() && *redials.begin() <= now; redials.erase(redials.begin())) {
-        Server& server = servers[random() % servers.size()];
-        if (server.waiting == server.backlog) {
-          ++refused;
-          redials.insert(now + 1s);
-          continue;
-        }
-        ++server.waiting;
-        server.meter.note_opened({*parse_address("198.51.100.1"), 1, 443});
-      }
-      for (Server& server : servers) {
-        server.credit = std::min<double>(server.credit + server.per_second * (step / 1.0s), server.waiting);
-        for (; server.credit >= 1; --server.credit) --server.waiting;
-        longest_wait_s = std::max(longest_wait_s, server.waiting / server.per_second);
-      }
+      serve(redials);
       if (clients == 0 && redials.empty() &&
           std::none_of(servers.begin() + static_cast<int>(ill), servers.end(), has_queue))
         break;

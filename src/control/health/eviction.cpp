@@ -159,6 +159,16 @@ Hold Eviction::check_arrivals(bool is_large, size_t survivors, Duration longest,
   }
 }
 
+// Returns whether its time has run out. While proof is awaited, the last of that time is kept back.
+bool Eviction::weigh(Silence& silence, const Judgement& judgement, bool is_whole_pool) {
+  if (judgement.starts_over || is_whole_pool) silence.counted = {};
+  if (judgement.hold == Hold::unproven)
+    silence.counted = std::min(silence.counted, judgement.allowed - report_lifetime);
+  silence.hold = judgement.hold;
+  if (silence.hold == Hold::none) silence.hold = is_whole_pool ? Hold::no_survivor : Hold::too_early;
+  return silence.counted >= judgement.allowed;
+}
+
 std::vector<Change> Eviction::tick(const SharedSet& set, const Outlook& outlook, Instant now) {
   const Duration elapsed = std::min(now - std::exchange(last_tick_, now), longest_counted_tick);
   set_ = set;
@@ -188,14 +198,9 @@ std::vector<Change> Eviction::tick(const SharedSet& set, const Outlook& outlook,
   to_ask_.clear();
   for (const auto& [backend, silence] : members) {
     const Toll& pool = pools[set_->terms_of(backend->id).pool];
-    const bool is_whole_pool = pool.silent == pool.all && pool.all > 1;
-    if (judgement.starts_over || is_whole_pool) silence->counted = {};
-    if (judgement.hold == Hold::unproven)
-      silence->counted = std::min(silence->counted, judgement.allowed - report_lifetime);
-    const bool is_due = silence->counted >= judgement.allowed;
+    const bool is_due = weigh(*silence, judgement, pool.silent == pool.all && pool.all > 1);
     const bool is_off = now < silence->is_off_until;
-    const Hold own = is_whole_pool ? Hold::no_survivor : Hold::too_early;
-    silence->hold = !outlook.has_quorum ? Hold::no_quorum : judgement.hold != Hold::none ? judgement.hold : own;
+    if (!outlook.has_quorum) silence->hold = Hold::no_quorum;
     if (is_off || is_due) changes[is_off ? 1 : 0].targets.push_back({backend->address});
     if (silence->counts() && !silence->asked_at && now >= silence->ask_at) to_ask_.push_back(backend->address);
   }

@@ -70,6 +70,7 @@ class Eviction {
   void count_silences(Duration elapsed);
   [[nodiscard]] Judgement judge(const Outlook& outlook, Instant now);
   [[nodiscard]] Hold check_arrivals(bool is_large, size_t survivors, Duration longest, Instant now);
+  [[nodiscard]] static bool weigh(Silence& silence, const Judgement& judgement, bool is_whole_pool);
   [[nodiscard]] std::string command_for(const std::vector<Ipv4>& silent) const;
 
   SharedSet set_;

@@ -42,7 +42,8 @@ class Heir {
 
   // One edition of a boot's list.
   struct HeldList {
-    HeldList(const PermitSeeker& of_removal, const PermitSeeker& of_reboot) : removal(of_removal), reboot(of_reboot) {}
+    HeldList(PermitSeeker of_removal, PermitSeeker of_reboot)
+        : removal(std::move(of_removal)), reboot(std::move(of_reboot)) {}
 
     PermitSeeker removal;  // Either of these ends the boot.
     PermitSeeker reboot;

@@ -132,8 +132,6 @@ bool ListSender::is_heir(Ipv4 gate) const {
                              [&](const Part& part) { return std::ranges::count(part.copies, gate, &Copy::heir) != 0; });
 }
 
-// Neighbours in the ring tend to fail together, so the heirs are sought a third and two thirds of the way round. With
-// three zones that is one in each of the others. An heir is kept while it answers, since a new one needs a whole copy.
 void ListSender::choose_heirs(const SignedSet& set, Instant now) {
   choose_at_ = now + choice_interval;
   const Backend* self = set.set.find(channel_.address());
@@ -143,7 +141,14 @@ void ListSender::choose_heirs(const SignedSet& set, Instant now) {
   absl::erase_if(failed_at_, [&](const auto& one) { return now - one.second > failure_remembered_for; });
   wants_newer_set_ = false;
   choose_parts(set);
+  for (const size_t rank : {0, 1}) {
+    for (Part& part : parts_) choose_heir(part.copies.at(rank), rank, set, now);
+  }
+}
 
+// Neighbours in the ring tend to fail together, so the heirs are sought a third and two thirds of the way round. With
+// three zones that is one in each of the others. An heir is kept while it answers, since a new one needs a whole copy.
+void ListSender::choose_heir(Copy& copy, size_t rank, const SignedSet& set, Instant now) {
   // The less the better.
   const auto drawbacks = [&, zone = set.terms_of(id_).zone](const Backend* one) {
     const auto failed = failed_at_.find(one->address);
@@ -151,22 +156,16 @@ void ListSender::choose_heirs(const SignedSet& set, Instant now) {
                      !zone.empty() && set.terms_of(one->id).zone == zone);
   };
   constexpr std::pair none(Instant::min(), false);
-  std::vector<const Backend*> ring;
-  for (const size_t rank : {0, 1}) {
-    for (Part& part : parts_) {
-      Copy& copy = part.copies.at(rank);
-      if (copy.unanswered_for > replace_heir_after) failed_at_[copy.heir] = now;
-      wants_newer_set_ = wants_newer_set_ || copy.changed_at > set.set.counter;
-      const Backend* best = copy.heir ? set.set.find(copy.heir) : nullptr;
-      if (best != nullptr && !best->is_member()) best = nullptr;
-      if (best != nullptr && drawbacks(best) == none) continue;
-      if (ring.empty()) ring = ring_from(set, channel_.address());
-      best = best_in(ring, ((rank + 1) * ring.size() + 1) / 3, best, std::bind_front(&ListSender::is_heir, this),
-                     drawbacks);
-      wants_newer_set_ = wants_newer_set_ || copy.heir || best == nullptr;
-      if (const Ipv4 heir = best != nullptr ? best->address : Ipv4{}; heir != copy.heir) copy = {.heir = heir};
-    }
-  }
+  if (copy.unanswered_for > replace_heir_after) failed_at_[copy.heir] = now;
+  wants_newer_set_ = wants_newer_set_ || copy.changed_at > set.set.counter;
+  const Backend* best = copy.heir ? set.set.find(copy.heir) : nullptr;
+  if (best != nullptr && !best->is_member()) best = nullptr;
+  if (best != nullptr && drawbacks(best) == none) return;
+  const std::vector<const Backend*> ring = ring_from(set, channel_.address());
+  best =
+      best_in(ring, ((rank + 1) * ring.size() + 1) / 3, best, std::bind_front(&ListSender::is_heir, this), drawbacks);
+  wants_newer_set_ = wants_newer_set_ || copy.heir || best == nullptr;
+  if (const Ipv4 heir = best != nullptr ? best->address : Ipv4{}; heir != copy.heir) copy = {.heir = heir};
 }
 
 void ListSender::take(Ipv4 from, const ListReceipt& receipt) {

@@ -86,6 +86,7 @@ class ListSender {
   void place(uint32_t line);
   void choose_parts(const SignedSet& set);
   void choose_heirs(const SignedSet& set, Instant now);
+  void choose_heir(Copy& copy, size_t rank, const SignedSet& set, Instant now);
   [[nodiscard]] bool is_heir(Ipv4 gate) const;
   [[nodiscard]] bool lists_all() const { return reader_.lists_all() && placed_ == connections_.lines(); }
   void take(Part& part, Copy& copy, const ListReceipt& receipt);
