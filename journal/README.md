@@ -218,9 +218,8 @@ These describe the gate of 0.3.0, whose code is at commit 5bf14ee.
 | [announcing](announcing.md) | `announce_waits.py` |
 | [slots](endpoints/slots.md) | `endpoint_density.py` |
 | [balancing-by-load](balancing-by-load.md) | `balancing.cpp`, `balancing.svg`, `plot_balancing.py` |
-| [claims-in-a-lost-zone](claims-in-a-lost-zone.md) | `zone_claims.cpp` |
 | [a-busy-heir](a-busy-heir.md) | `busy-heir.toml` |
-| [claims-at-scale](claims-at-scale.md) | `ack_flood.cpp`, `claim_turnover.cpp`, `claims-by-patch.patch`, `claims-no-outline.patch` |
+| [claims-at-scale](claims-at-scale.md) | `ack_flood.cpp`, `claims-by-patch.patch`, `claims-no-outline.patch` |
 | [commands](commands.md) | `serial_failover.py` |
 | [control-budget](control-budget.md) | `aftermath.cpp` |
 | [dated-requests](dated-requests.md) | `dated_requests.cpp` |

@@ -106,7 +106,7 @@ We kept a Bloom filter whose words each depend on one bucket, and are written ag
 would double it and fetch every claim again, and a filter with no index behind it leaves a lookup asking as in option 3. A bucket is now rewritten once about one claim in 25 is stale, and not for each release.
 The filter has at least 10 bits a connection, not 12, which at ten times halves it to 134 MB.
 
-[`claim_turnover.cpp`](experiments/claim_turnover.cpp) replaces 9 M connections eleven times under an endless deploy. The buckets stay at 21.0 to 21.2 MB, and the heap at 31.9 MB from the first turnover on.
+`experiments/claim_turnover.cpp` of 0.6.1 (84cb4b77) replaces 9 M connections eleven times under an endless deploy. The buckets stay at 21.0 to 21.2 MB, and the heap at 31.9 MB from the first turnover on.
 
 ## What it cost
 

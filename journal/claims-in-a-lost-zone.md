@@ -8,7 +8,7 @@ Those figures are the tester's. Ours below are single runs on a machine whose lo
 
 ## A copy over cores, or a directory over balancers
 
-[`zone_claims.cpp`](experiments/zone_claims.cpp) runs the product's index with no network, either whole or as one of 256 shards.
+`experiments/zone_claims.cpp` of 0.6.1 (84cb4b77) runs the product's index with no network, either whole or as one of 256 shards.
 
 | | The redials | Heap after them | Fake ACKs that leave XDP |
 | --- | --- | --- | --- |

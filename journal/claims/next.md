@@ -2,6 +2,15 @@
 
 Read [claims-with-numbers](claims-with-numbers.md), [entries-that-fit](entries-that-fit.md) and [one-table-one-log](one-table-one-log.md) first.
 
+## Missed, and made worse
+
+The figures are in [claims-with-numbers](claims-with-numbers.md#measured). Profile each before changing anything.
+
+- **A lost zone's live clients still wait 5 to 13 s** in `bench-scale --roles zone`. Try it with `--threads 4` and with XDP, then see item 5 below.
+- **A start takes 18 to 23 s at 100 million,** where it took 5. After a crash of all balancers, clients without stamps wait that long. Try huge pages, and no look at the tracking table during a first snapshot.
+- **Floods cost XDP 1.7 times as much.** Begin the two rows' reads before the tracking bucket's, or keep a byte of fingerprint for each cell in a table of its own.
+- 5 million new connections a second: it follows 1.5 to 1.8 million. 500 million connections: the benchmark takes that, and no run has finished. The gates' CPU and dense gates' memory were not measured.
+
 ## Left, worst first
 
 1. **A device with a fixed first sequence number can still stray,** and on a large fleet somewhat more often than before, since every balancer has its claim. A gate could see the pattern (the same first number as the 5-tuple's last connection, or a small one) and give no numbers for such a connection.

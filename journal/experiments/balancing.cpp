@@ -107,7 +107,7 @@ void print_index_cost(const PoolModel& pool) {
     index.tick();
   };
   tell(&ClaimPage::held, 1);
-  const double megabytes = static_cast<double>(index.capacity()) / 1e6;
+  const double megabytes = static_cast<double>(index.size() * sizeof(ClaimCell)) / 1e6;
 
   constexpr size_t stride = 50;
   std::vector<uint32_t> sample;
@@ -119,7 +119,7 @@ void print_index_cost(const PoolModel& pool) {
   std::clock_t began = std::clock();
   double asked = 0;
   for (const uint32_t hash : sample)
-    index.for_each_claimant(hash, [&](BackendId /*gate*/, bool /*exact*/) { ++asked; });
+    index.for_each_claimant({uint64_t{hash} << 32}, [&](BackendId /*gate*/, bool /*exact*/) { ++asked; });
   const double finding = nanoseconds_since(began) / count;
   began = std::clock();
   tell(&ClaimPage::released, stride);

@@ -10,7 +10,7 @@
 
 #include "balancer/balancer.hpp"
 #include "fleet/base/text.hpp"
-#include "gate/claims/claim_log.hpp"
+#include "gate/claims/connection_table.hpp"
 #include "os/files.hpp"
 // NOLINTNEXTLINE(bugprone-suspicious-include): MACs would be much of the time, and nothing here is timed.
 #include "../../tests/simulation/cheap_crypto.cpp"
@@ -31,7 +31,7 @@ struct Flight {
 
 struct Puppet {
   Channel channel;
-  ClaimLog log{1};
+  ConnectionTable log{1};
   uint64_t opened = 0;
   bool crashed = false;
   bool ails = false;
@@ -259,7 +259,7 @@ class World {
   // Claims come and go at the fleet's rate, but a gate holds few, so that all the balancers fit in memory.
   void turn_over(Puppet& gate, uint64_t index) const {
     constexpr uint64_t held = 20;
-    const auto claim = [&](uint64_t number) { return Claim::exact(remix(index << 32 | number) >> 32); };
+    const auto claim = [&](uint64_t number) { return ClaimKey::of({remix(index << 32 | number)}); };
     for (const uint64_t due = (static_cast<uint64_t>(opened_) + index) / gates_.size(); gate.opened < due;
          ++gate.opened) {
       gate.log.hold(claim(gate.opened));

@@ -62,14 +62,14 @@ struct PositionalAnswer {
 
 void compare_all() {
   const Version version{2, 40'000, digest(Bytes{1})};
-  const ClaimCursor cursor{remix(1), 3'000'000, ClaimCursor::packed | ClaimCursor::complete};
+  const ClaimCursor cursor{remix(1), 3'000'000, ClaimCursor::complete};
   const Poll poll{70'000, version, 39'000, 1'800, {}, true, cursor};
   compare("Poll", PositionalPoll{}, poll);
 
   const GateStatus status{true, true, 39'000, {}, 5'000, 3, 1'500'000, remix(2)};
   for (const size_t claims : {size_t{8}, ClaimPage::max_claims}) {
     const ClaimPage page{
-        cursor, cursor, PageKind::delta, false, std::vector<Claim>(claims / 2), std::vector<Claim>(claims / 2)};
+        cursor, cursor, PageKind::delta, false, {}, std::vector<Claim>(claims / 2), std::vector<Claim>(claims / 2)};
     compare(fmt::format("Answer, {} claims", claims).c_str(), PositionalAnswer{.claims = page},
             PollAnswer{poll.serial, version, status, page, Checkup{"0.6.0", {}, {remix(3), 500}}});
   }

@@ -38,9 +38,9 @@ Workload workload_named(const std::string& name) {
 
 BpfObject load_beside(const ShippedProgram& shipped, const std::string& path) {
   const std::string elf = (std::ostringstream() << std::ifstream(path).rdbuf()).str();
-  const XdpConstants constants{shipped.tables().tracking_buckets, 1U << shipped.tables().filter_bits, 0};
+  const XdpConstants constants{shipped.tables().tracking_buckets, 0};
   return load_object(elf, [&](BpfObject& object) {
-    for (const char* name : {"tables_map", "pulse_map", "counts_map", "syn_counts_map", "ranges_map"}) {
+    for (const char* name : {"tables_map", "claims_map", "pulse_map", "counts_map", "syn_counts_map", "ranges_map"}) {
       if (const auto map = map_of_program(program_id(shipped.program_fd()), name)) object.reuse(name, *map);
     }
     object.set_constants({reinterpret_cast<const uint8_t*>(&constants), sizeof constants});

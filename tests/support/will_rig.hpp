@@ -27,10 +27,10 @@ struct ListRig {
       claims.finish_socket_dump(host.socket_dump(), rig.now);
     }
 
-    void send_list(const SharedSet& set, Duration step, Instant now) {
-      claims.work(now);
-      reader.tick(step, now);
-      list_sender.tick(set, step, now);
+    void send_list(const SharedSet& members, Duration step, Instant time) {
+      claims.work(time);
+      reader.tick(step, time);
+      list_sender.tick(members, step, time);
     }
 
     Channel channel;
@@ -79,13 +79,13 @@ struct ListRig {
     flow.client.tail = client;
     return flow;
   }
-  void open(Node& node, uint32_t client, uint32_t send_next) const {
+  static void open(Node& node, uint32_t client, uint32_t send_next) {
     ModelHost::Socket& socket = node.host.sockets[flow_of(client)];
     socket.state = SocketState::open;
     socket.send_next = send_next;
     if (node.process) node.process->claims.take({.flow = flow_of(client), .kind = Notice::Kind::opened});
   }
-  void close(Node& node, uint32_t client) const {
+  static void close(Node& node, uint32_t client) {
     node.host.sockets.erase(flow_of(client));
     if (node.process) node.process->claims.take({.flow = flow_of(client), .kind = Notice::Kind::closing});
   }

@@ -146,11 +146,7 @@ void Poller::tick(Duration elapsed, Instant now) {
       pending_[index] = 0;
     } else if (gate.has_turn && now >= gate.rests_until && turns > 0) {
       last_turn_ = index;
-      for (const BackendId member : nodes_.on(gate.node)) {
-        if (!gates_[index_of(member)].has_turn || now < gates_[index_of(member)].rests_until) continue;
-        turns -= std::min(turns, 1U);
-        take_turn(member, now);
-      }
+      turns -= std::min(turns, take_turns_on(gate.node, now));
     } else if (now >= gate.retry_at) {
       retry(backend_id(index), now);
     }
@@ -163,6 +159,16 @@ void Poller::tick(Duration elapsed, Instant now) {
   claims_.tick(now, [&](BackendId id) { return gates_[index_of(id)].silent(); });
   poll_queued(now);
   if (routes_stale_) publish_routes();
+}
+
+uint32_t Poller::take_turns_on(Ipv4 node, Instant now) {
+  uint32_t taken = 0;
+  for (const BackendId member : nodes_.on(node)) {
+    if (!gates_[index_of(member)].has_turn || now < gates_[index_of(member)].rests_until) continue;
+    take_turn(member, now);
+    ++taken;
+  }
+  return taken;
 }
 
 // A lost knock counts as a missed poll, so the poll that follows it goes by a peer too.

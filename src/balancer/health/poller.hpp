@@ -213,6 +213,8 @@ class Poller {
   void plan_retry(BackendId id, Instant at);
   void poll_by(BackendId id, Instant at);
   void take_turn(BackendId id, Instant now);
+  // For those of the node's members whose turn has come. Returns how many.
+  uint32_t take_turns_on(Ipv4 node, Instant now);
   void retry(BackendId id, Instant now);
   void poll(BackendId id, Ways ways, Instant now);
   void knock(Watched& gate);
