@@ -21,6 +21,14 @@ std::uint32_t address_in(const json::value& name) {
   return parse_ipv4(text.substr(0, text.find('/'))).value().value;
 }
 
+// A node's endpoints share its cap.
+void add_endpoint_terms(json::object& backend, const std::filesystem::path& netns, const FleetPlan& fleet) {
+  backend["netns"] = netns.string();
+  backend["target_ports"] = json::object{{std::to_string(vip_port), endpoint_port}};
+  if (fleet.max_connections > 0)
+    backend["max_connections"] = std::max<int64_t>(fleet.max_connections / fleet.endpoints, 1);
+}
+
 std::string new_request_id() {
   std::random_device random;
   return fmt::format("lab-{:08x}{:08x}", random(), random());
@@ -71,12 +79,8 @@ void Operator::send(ChangeKind change, const std::vector<Subject>& subjects, Man
     if (fleet_.endpoints == 0) backends.push_back(backend);
     for (int endpoint = 0; endpoint < fleet_.endpoints; ++endpoint) {
       backend["address"] = fmt::format("{}/e{}", ipv4_text(host.address), endpoint);
-      if (change == ChangeKind::add) {
-        backend["netns"] = folder_.endpoint_namespace(host.node.index, endpoint).string();
-        backend["target_ports"] = json::object{{std::to_string(vip_port), endpoint_port}};
-        if (fleet_.max_connections > 0)
-          backend["max_connections"] = std::max<int64_t>(fleet_.max_connections / fleet_.endpoints, 1);
-      }
+      if (change == ChangeKind::add)
+        add_endpoint_terms(backend, folder_.endpoint_namespace(host.node.index, endpoint), fleet_);
       backends.push_back(backend);
     }
   }

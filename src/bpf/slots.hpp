@@ -1,10 +1,9 @@
 // SPDX-License-Identifier: MIT OR GPL-2.0
 // One loaded copy of the gate's programs serves all of a node's endpoints. Each endpoint's namespace has a slot, which
 // holds its own maps. A program enters the slot before it does anything else (journal/endpoints/slots.md).
-// Only bpf/interface.hpp may include this.
+// It is the second half of bpf/interface.hpp, which alone may include it.
 #pragma once
 
-#include "bpf/interface.hpp"
 #include "packet/shared.hpp"
 
 namespace hover {

@@ -64,10 +64,7 @@ class Edit {
     } else if (change_.op == Op::apply && is_out) {
       put(key_of(target.address), still_evicted(*old, target));
     } else if (change_.op == Op::add || change_.op == Op::apply) {
-      const bool has_its_id = old && set_.backends[index_of(old->backend.id)].address == target.address;
-      if (!has_its_id) return newcomers_.push_back(&target);
-      if (!old->backend.is_member()) returning_.insert(old->backend.id);
-      put(key_of(target.address), enrolled(*old, target));
+      admit(old, target);
     } else if (old && old->backend.is_member()) {
       put(key_of(target.address), edited_member(*old, target));
     } else if (old && change_.op == Op::remove) {
@@ -80,6 +77,13 @@ class Edit {
     } else if (!is_finding(change_.op)) {
       refuse_as_unknown(target.address);
     }
+  }
+
+  void admit(const std::optional<Membership>& old, const Target& target) {
+    const bool has_its_id = old && set_.backends[index_of(old->backend.id)].address == target.address;
+    if (!has_its_id) return newcomers_.push_back(&target);
+    if (!old->backend.is_member()) returning_.insert(old->backend.id);
+    put(key_of(target.address), enrolled(*old, target));
   }
 
   [[nodiscard]] MemberRecord edited_member(const Membership& old, const Target& target) const {

@@ -18,7 +18,7 @@ class NodeMembers {
     const auto found = members_.find(node);
     if (found == members_.end()) return;
     auto& ids = found->second;
-    ids.erase(std::remove(ids.begin(), ids.end(), member), ids.end());
+    ids.erase(std::ranges::remove(ids, member).begin(), ids.end());
     if (ids.empty()) members_.erase(found);
   }
 

@@ -12,7 +12,7 @@
 namespace hover {
 namespace {
 
-constexpr uint16_t whole = 100;
+constexpr uint16_t whole_split = 100;
 
 std::string split_text(const std::vector<PoolShare>& split) {
   if (split.size() == 1) return split.front().pool;
@@ -75,7 +75,7 @@ std::vector<PoolShare> checked_split(std::vector<PoolShare> split) {
     if (std::ranges::count(split, pool, &PoolShare::pool) > 1) throw Error("{} is listed twice; keep one", pool);
     total += parts;
   }
-  if (total != whole) throw Error("the percentages add up to {}, and must make 100", total);
+  if (total != whole_split) throw Error("the percentages add up to {}, and must make 100", total);
   std::ranges::sort(split, {}, &PoolShare::pool);
   return split;
 }
@@ -84,7 +84,7 @@ std::vector<PoolShare> parse_split(const std::string& text) {
   std::vector<PoolShare> split;
   std::string_view rest = text;
   for (skip(rest, " \t"); !rest.empty() && split.size() <= ServiceListener::max_pools;) {
-    PoolShare& share = split.emplace_back(std::string(take_word(rest)), whole);
+    PoolShare& share = split.emplace_back(std::string(take_word(rest)), whole_split);
     if (!rest.starts_with('=')) continue;
     skip(rest, "= \t");
     const std::string_view number = take_word(rest);
