@@ -47,9 +47,9 @@ FAULTS = {
         ("fleet/set/maglev.cpp", "backend.state == BackendState::active", "backend.is_member()"),
         ("balancer/health/health.cpp", "backend.state != BackendState::active", "!backend.is_member()")]),
     "3-a-miss-is-sent-by-the-table": ("strays", [
-        ("balancer/balancer.cpp", "lookups_.hold(errand, arrival, bytes, now);",
+        ("balancer/balancer.cpp", "lookups_.hold(slow_task, arrival, bytes, now);",
          "if (!arrival.bounced) outbox_.send(place_syn(view_.tables(), arrival), bytes);"
-         "lookups_.hold(errand, arrival, bytes, now);")]),
+         "lookups_.hold(slow_task, arrival, bytes, now);")]),
     "4-a-ready-balancer-keeps-its-table": ("worst_propagation_ms", [
         ("balancer/balancer.cpp",
          "std::tie(table.version, table.load_serial) <= std::tie(table_version_, table_load_serial_)", "ready()")]),
