@@ -8,5 +8,6 @@ Each row is a promise that the product no longer makes, as it stood when it was 
 | A gate with new tables takes only remembered cookies | A handshake outlives the loss of the tables, and an overrun in a gate's first 70 minutes | Looser. It trades a second read for a reset, which is the lesser harm. The old expectations should stay as known issues |
 | Endpoints, in the simulation | A crashed backend's packet reaches no other gate | Looser between the gates of one node. It should be narrowed to the node's own gate, or promise 3 should say so |
 | The service's address is foreign | A container that is neither routed nor masqueraded can call the service, and a backend drops forged segments from that address | Looser, by design. The first has an upgrade step |
+| The same, for a SYN proxy | It works on a backend that has no route to the service's address | Looser. The test's backend was given the route that the manual asks for, and the regression is not mended |
 | Outlines have gone | A new balancer that is needed finds a client without stamps before its claim has come | Looser. That client now waits for the claims. The rewritten tests of claims were compared by name only |
 | Eviction may take two thirds | It never takes over a third | A new rule, whose tests pin both sides of it |
