@@ -16,7 +16,9 @@ site = hosts.site
 def restart_links(site, checks_addresses):
     eventually(lambda: site.next_hops() == [3, 3])
     for host in BALANCERS:
-        site.sh(host, f"sysctl net.ipv6.conf.eth0.accept_dad={int(checks_addresses)}; ip link set eth0 down")
+        # The check lasts 8 s, so that BGP is sure to be up before it ends.
+        site.sh(host, f"""sysctl net.ipv6.conf.eth0.accept_dad={int(checks_addresses)}
+            sysctl net.ipv6.conf.eth0.dad_transmits=8; ip link set eth0 down""")
     eventually(lambda: site.next_hops() == [0, 0])
     for host in BALANCERS:
         site.sh(host, f"""ip link set eth0 up; ip address add {ipv6_of(host)}/64 dev eth0
