@@ -82,4 +82,5 @@ With 0.6.1's balancers, which give no pace, new gates fell back to the old one, 
 ## What was wrong at first
 
 - A second death during the first one's repeats began at the ceiling, since repeats fill no queue and the rate had climbed. Found by reading. The rule now starts again.
+- The pacer read an heir's entry after a review had erased another from the same B-tree, and so could give a wrong share. The simulation found it under the sanitizers.
 - `slow-servers.toml` first had 100 logins a second, for which the limit happens to be 20 s. 0.6.1 passed it (20.9 s against 21.2), so it showed nothing.

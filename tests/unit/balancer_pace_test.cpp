@@ -168,6 +168,8 @@ TEST_F(Storm, HeirsShareThePaceByWhatTheyHaveLeftAndRepeatsMakeWay) {
   EXPECT_EQ(ask(2, 750, true).per_second, 6);
   now += 5s;
   EXPECT_FALSE(ask(1, 750).has_partner);
+  now += 4s;
+  EXPECT_EQ(ask(2, 250).per_second, 100) << "the other has fallen silent, and is forgotten as this one asks";
 }
 
 }  // namespace

@@ -42,9 +42,8 @@ std::optional<ResetPace> ResetPacer::take(Ipv4 heir, const DeathNotice& notice, 
   if (notice.list == 0) return std::nullopt;  // A gate of 0.6.1 keeps a pace of its own.
   const std::string& name = set.terms_of(notice.id).pool;
   Pool& pool = pools_[name];
-  Job& job = pool.jobs[{notice.id, heir.value, notice.list}];
-  pool.weight -= std::exchange(job, {notice, now}).weight();
-  pool.weight += job.weight();
+  const Job job{notice, now};
+  pool.weight += job.weight() - std::exchange(pool.jobs[{notice.id, heir.value, notice.list}], job).weight();
   if (!notice.wants_pace) return std::nullopt;
   if (now >= pool.reviewed_at + review_interval) review(name, pool, set, now);
 
