@@ -21,6 +21,28 @@ bool began_on_draining(const QuicCall& call, const BackendHistory& backend) {
   });
 }
 
+bool was_lost_with(const QuicCall& call, const BackendHistory& backend) {
+  return backend.crashed.overlaps(call.at, call.ended_at) ||
+         backend.out.overlaps(call.ended_at - client_patience, call.ended_at) ||
+         backend.lossy.overlaps(call.ended_at - client_patience, call.ended_at);
+}
+
+std::string story_of(const QuicCall& call, const Run& run) {
+  return fmt::format("QUIC client {}:{} of backend {}, from {}: {} at {}", ipv4_text(address_tail_of(call.flow)),
+                     port_of(call.flow), ipv4_text(call.backend), run.when(call.at),
+                     call.ending == Ending::gave_up ? "no answer" : "another server", run.when(call.ended_at));
+}
+
+void summarise(std::vector<Micros>& waits, QuicReport& quic) {
+  if (waits.empty()) return;
+  std::ranges::sort(waits);
+  const auto wait_ms = [&](double share) {
+    const auto place = static_cast<size_t>(share * static_cast<double>(waits.size() - 1));
+    return static_cast<double>(waits[place]) / one_millisecond;
+  };
+  quic.longest_wait_ms = {waits.size(), wait_ms(0.5), wait_ms(0.99), wait_ms(0.999), wait_ms(1)};
+}
+
 }  // namespace
 
 void judge_quic(const Run& run, Report& report) {
@@ -31,34 +53,22 @@ void judge_quic(const Run& run, Report& report) {
   std::vector<Micros> waits;
   for (const QuicCall& call : run.evidence.quic_calls) {
     const BackendHistory& backend = run.history.backend(call.backend);
-    const bool was_down = backend.crashed.overlaps(call.at, call.ended_at);
-    const bool was_out = backend.out.overlaps(call.ended_at - client_patience, call.ended_at) ||
-                         backend.lossy.overlaps(call.ended_at - client_patience, call.ended_at);
     const bool is_open = call.connected_at != 0;
     ++(is_open ? quic.connected : quic.not_connected);
     if (!is_open) continue;
-    quic.connections += call.connected_at <= run.history.began && call.ended_at > run.history.began ? 1 : 0;
+    if (call.connected_at <= run.history.began && call.ended_at > run.history.began) ++quic.connections;
+    if (call.ending == Ending::other_server) ++strays;
     quic.rebound += call.rebindings;
-    on_draining += began_on_draining(call, backend) ? 1 : 0;
+    on_draining += static_cast<int64_t>(began_on_draining(call, backend));
     waits.push_back(call.longest_wait);
     if (call.ending == Ending::hung_up) continue;
     if (call.ending == Ending::gave_up && was_closed_at_deadline(call, backend)) {
       ++quic.closed_at_deadline;
-    } else if (call.ending == Ending::other_server || (!was_down && !was_out)) {
-      strays += call.ending == Ending::other_server ? 1 : 0;
-      if (++quic.broken > max_examples) continue;
-      report.examples.push_back(
-          fmt::format("QUIC client {}:{} of backend {}, from {}: {} at {}", ipv4_text(address_tail_of(call.flow)),
-                      port_of(call.flow), ipv4_text(call.backend), run.when(call.at),
-                      call.ending == Ending::gave_up ? "no answer" : "another server", run.when(call.ended_at)));
+    } else if (call.ending == Ending::other_server || !was_lost_with(call, backend)) {
+      if (++quic.broken <= max_examples) report.examples.push_back(story_of(call, run));
     }
   }
-  std::ranges::sort(waits);
-  const auto wait_ms = [&](double share) {
-    const auto place = static_cast<size_t>(share * static_cast<double>(waits.size() - 1));
-    return waits.empty() ? 0 : static_cast<double>(waits[place]) / one_millisecond;
-  };
-  quic.longest_wait_ms = {waits.size(), wait_ms(0.5), wait_ms(0.99), wait_ms(0.999), wait_ms(1)};
+  summarise(waits, quic);
   run.panel.add_up({&quic.connections, &quic.connected, &quic.not_connected, &quic.rebound, &quic.broken,
                     &quic.closed_at_deadline, &on_draining, &strays});
 

@@ -166,6 +166,7 @@ std::string format_config(const FleetConfig& config) {
     if (service.ipv6) text += fmt::format("ipv6 = \"{}\"\n", service.ipv6);
     std::vector<std::string> ports;
     const ServiceSettings settings = settings_in(config).value();
+    ports.reserve(settings.ports.size());
     for (const ServicePort port : settings.ports)
       ports.push_back(port.is_tcp() ? to_string(port) : fmt::format("\"{}\"", port));
     text += fmt::format("ports = [{}]\ndrain_deadline_s = {}\n", fmt::join(ports, ", "), config.drain_deadline / 1s);

@@ -83,8 +83,10 @@ Plan::Plan(const Settings& settings, Dice& dice)
   }
   moves_sockets = settings.moves;
   has_udp = settings.udp;
-  if (has_udp) fleet.udp_ports = {{quic_port, Protocol::quic}, {plain_udp_port, Protocol::udp}};
-  if (has_udp) is_mid_upgrade = false;
+  if (has_udp) {
+    fleet.udp_ports = {{quic_port, Protocol::quic}, {plain_udp_port, Protocol::udp}};
+    is_mid_upgrade = false;
+  }
   has_services = settings.services;
   if (has_services) draw_services(dice);
   if (settings.endpoints) draw_endpoints(dice);

@@ -25,7 +25,7 @@ void UdpSearch::take(const Arrival& arrival, ByteView bytes) {
   Packet packet = arrival.packet;
   const UdpUse use = recognise_udp(tables, packet);
   if (use == UdpUse::unserved) return outbox_.drops.count(Drop::not_service);
-  const UdpTraits traits = UdpTraits::of(packet, use, &bytes[0] + packet.payload_at, &bytes[0] + packet.length);
+  const UdpTraits traits = UdpTraits::of(packet, use, bytes.data() + packet.payload_at, bytes.data() + packet.length);
   const Steps steps = steps_for(arrival, traits);
 
   const UdpOffer refused = arrival.bounced ? UdpOffer::unpack(arrival.refusals) : UdpOffer{};
@@ -53,22 +53,15 @@ UdpSearch::Steps UdpSearch::steps_for(const Arrival& arrival, const UdpTraits& t
   traits.for_each_id(view_.tables(), [&](FlowHash id, uint32_t /*length*/) { add_claimants(steps, id, Fit::sure); });
   const Steps by_id = steps;
   add_claimants(steps, arrival.hash, Fit::fresh_address);
-  if (arrival.to.door) {
-    const Verdict placed = place_syn(view_.tables(), arrival);
-    const auto add_former = [&](BackendId gate) {
-      if (!placed.next_hop || gate != placed.label.backend) steps.push_back({gate, Fit::fresh_address});
-    };
-    bool are_all = !view_.tables().moves.is_new();
-    for_each_recent_table(view_.tables(), arrival, [&](const RecentTable& table) {
-      are_all &= for_each_recent_choice(view_.tables(), arrival.hash, table, add_former);
-    });
-    claims_.for_each_claimant(arrival.hash, [&](BackendId gate, bool exact) {
-      if (!exact && !are_all) add_former(gate);
-    });
-  }
+  if (arrival.to.door) add_former_gates(steps, arrival);
   if (is_mid_stream) add_placements(steps, arrival, 1, Fit::fresh_address);
   // A dead host would bounce nothing, so the search ends there. That is right, unless a live gate has good evidence.
-  std::ranges::stable_partition(steps, [&](const Step& step) { return !may_be_dead(step.gate); });
+  const Steps unsorted = steps;
+  steps.clear();
+  for (const bool dead : {false, true}) {
+    std::ranges::copy_if(unsorted, std::back_inserter(steps),
+                         [&](const Step& step) { return may_be_dead(step.gate) == dead; });
+  }
 
   for (const Step& step : by_id) {
     if (is_mid_stream) steps.push_back({step.gate, Fit::short_id, true});
@@ -87,6 +80,20 @@ UdpSearch::Steps UdpSearch::steps_for(const Arrival& arrival, const UdpTraits& t
     if (!may_be_dead(step.gate) || (step.is_claimant && !is_given_up)) useful.push_back(step);
   }
   return useful;
+}
+
+void UdpSearch::add_former_gates(Steps& steps, const Arrival& arrival) const {
+  const Verdict placed = place_syn(view_.tables(), arrival);
+  const auto add_former = [&](BackendId gate) {
+    if (!placed.next_hop || gate != placed.label.backend) steps.push_back({gate, Fit::fresh_address});
+  };
+  bool are_all = !view_.tables().moves.is_new();
+  for_each_recent_table(view_.tables(), arrival, [&](const RecentTable& table) {
+    are_all &= for_each_recent_choice(view_.tables(), arrival.hash, table, add_former);
+  });
+  claims_.for_each_claimant(arrival.hash, [&](BackendId gate, bool exact) {
+    if (!exact && !are_all) add_former(gate);
+  });
 }
 
 void UdpSearch::add_claimants(Steps& steps, FlowHash hash, Fit least) const {

@@ -36,6 +36,7 @@ class UdpSearch {
   using Steps = absl::InlinedVector<Step, 12>;
 
   [[nodiscard]] Steps steps_for(const Arrival& arrival, const UdpTraits& traits) const;
+  void add_former_gates(Steps& steps, const Arrival& arrival) const;
   void add_claimants(Steps& steps, FlowHash hash, Fit least) const;
   void add_placements(Steps& steps, const Arrival& arrival, uint32_t rounds, Fit least) const;
   [[nodiscard]] bool may_be_dead(BackendId gate) const;

@@ -150,18 +150,22 @@ void UdpFlows::read_row(const UdpRows& rows, uint32_t index, uint32_t now_s) {
     const auto place = static_cast<UdpPlace>(index * UdpRow::ways + way);
     const Held before = was_held ? held_.at(place) : Held{};
     const Held after = lives ? worth_holding(flow, record, before, now_s) : Held{};
-    if (before.hashes == after.hashes && before.counts == after.counts) continue;
-    for (const uint64_t hash : after.hashes) {
-      if (hash != 0 && std::ranges::count(before.hashes, hash) == 0) claims_.hold_key({hash});
-    }
-    for (const uint64_t hash : before.hashes) {
-      if (hash != 0 && std::ranges::count(after.hashes, hash) == 0) claims_.release_key({hash});
-    }
-    connections_ += (after.counts ? 1 : 0) - (before.counts ? 1 : 0);
-    const bool is_held = after.hashes[0] != 0;
-    is_held ? void(held_[place] = after) : void(held_.erase(place));
-    held_ways_[index] = (held_ways_[index] & ~(1U << way)) | (is_held ? 1U : 0U) << way;
+    if (before.hashes != after.hashes || before.counts != after.counts) replace(index, way, before, after);
   }
+}
+
+void UdpFlows::replace(uint32_t index, uint32_t way, const Held& before, const Held& after) {
+  const auto place = static_cast<UdpPlace>(index * UdpRow::ways + way);
+  for (const uint64_t hash : after.hashes) {
+    if (hash != 0 && std::ranges::count(before.hashes, hash) == 0) claims_.hold_key({hash});
+  }
+  for (const uint64_t hash : before.hashes) {
+    if (hash != 0 && std::ranges::count(after.hashes, hash) == 0) claims_.release_key({hash});
+  }
+  connections_ += (after.counts ? 1 : 0) - (before.counts ? 1 : 0);
+  const bool is_held = after.hashes[0] != 0;
+  is_held ? void(held_[place] = after) : void(held_.erase(place));
+  held_ways_[index] = (held_ways_[index] & ~(1U << way)) | (is_held ? 1U : 0U) << way;
 }
 
 UdpFlows::Held UdpFlows::worth_holding(uint64_t flow, const UdpRecord& record, const Held& held, uint32_t now_s) {

@@ -48,6 +48,7 @@ class UdpFlows {
   void sweep(uint32_t rows);
   void end_pass();
   void read_row(const UdpRows& rows, uint32_t index, uint32_t now_s);
+  void replace(uint32_t index, uint32_t way, const Held& before, const Held& after);
   [[nodiscard]] Held worth_holding(uint64_t flow, const UdpRecord& record, const Held& held, uint32_t now_s);
 
   Host& host_;

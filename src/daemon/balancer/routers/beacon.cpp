@@ -18,13 +18,13 @@ constexpr const char* beacon_device = "hover-bfd";
 constexpr Ipv4 beacons_end = {Beacon::birds_end.value + 1};
 constexpr uint32_t beacon_mtu = 576;  // Too small for IPv6, which therefore stays off the link.
 constexpr uint32_t beacon_queue_length = 16;
-constexpr size_t udp_at = 20, control_at = udp_at + 8;
+constexpr size_t datagram_at = 20, control_at = datagram_at + 8;
 
 Address as_address(Ipv4 host) { return Address::from_ipv4(encode(host.value).data()); }
 
 bool is_hello(ByteView packet) {
   return packet.size() == control_at + bfd::control_size && packet[0] == 0x45 && packet[9] == protocol::udp &&
-         load16(&packet[udp_at + 2]) == bfd::one_hop_port;
+         load16(&packet[datagram_at + 2]) == bfd::one_hop_port;
 }
 
 void take_down(const char* device) {
@@ -54,10 +54,10 @@ void Beacon::answer(std::optional<bool> ready, uint32_t least_patience_us) const
     const auto packet = link_.read(buffer);
     if (packet.empty()) return;
     if (!ready || !is_hello(packet) || !bfd::answer(&packet[control_at], *ready, least_patience_us)) continue;
-    store16(&packet[udp_at], bfd::answering_port);
-    store16(&packet[udp_at + 6], 0);
+    store16(&packet[datagram_at], bfd::answering_port);
+    store16(&packet[datagram_at + 6], 0);
     std::ignore = link_.write(build_ip(as_address(beacons_end), as_address(birds_end), protocol::udp,
-                                       packet.subspan(udp_at), bfd::neighbours_ttl));  // BIRD asks again.
+                                       packet.subspan(datagram_at), bfd::neighbours_ttl));  // BIRD asks again.
   }
 }
 

@@ -80,6 +80,20 @@ HOVER_INLINE void take_over(const Table& table, UdpPlace place, UdpRecord& recor
   table.note_change(place);
 }
 
+// The connections of one socket stay on one backend, if they can. `record` is that of the address, or null.
+template <typename Table>
+HOVER_INLINE bool begin_handshake(const Table& table, const UdpSubject& in, UdpRecord* record, Fit by_address) {
+  const bool takes = in.is_open && (in.least == Fit::none || by_address == Fit::fresh_address) &&
+                     (record != nullptr || table.find_room(in.flow) != no_record);
+  if (takes) table.add_mark(MarkStage::begun, in.flow, in.id, in.port);
+  if (record != nullptr && !takes) record->is_ceded.set(true);
+  return takes;
+}
+
+HOVER_INLINE Fit fit_by_id(const UdpSubject& in, Fit otherwise) {
+  return in.id_length >= IdBytes::least_sure || otherwise != Fit::none ? Fit::sure : Fit::short_id;
+}
+
 }  // namespace detail
 
 // Plain UDP. A flow is proven once it comes again, after an answer or after a pause. If the table is full of such
@@ -127,16 +141,11 @@ template <typename Table>
 
   if (in.kind == QuicKind::initial && answer != Mark::id) {
     if (knows_id || answer != Mark::none || table.find_mark(MarkStage::begun, in.flow, in.id) == Mark::id) return true;
-    // The connections of one socket stay on one backend, if they can.
-    const bool takes = in.is_open && (in.least == Fit::none || by_address == Fit::fresh_address) &&
-                       (record != nullptr || table.find_room(in.flow) != no_record);
-    if (takes) table.add_mark(MarkStage::begun, in.flow, in.id, in.port);
-    if (record != nullptr && !takes) record->is_ceded.set(true);
-    return takes;
+    return begin_handshake(table, in, record, by_address);
   }
 
   Fit fit = answer == Mark::id ? Fit::sure : by_address;
-  if (knows_id) fit = in.id_length >= IdBytes::least_sure || fit != Fit::none ? Fit::sure : Fit::short_id;
+  if (knows_id) fit = fit_by_id(in, fit);
   const UdpPort& port = table.rows.state->ports[bounded(in.port % UdpState::max_ports, UdpState::max_ports)];
   const bool has_moved = fit < Fit::short_id && in.server != 0 && in.server == port.server.get();
   if (has_moved) fit = Fit::short_id;
@@ -145,7 +154,8 @@ template <typename Table>
   if (record == nullptr) {
     place =
         table.make(table.find_room(in.flow), in.flow, in.port, knows_id || has_moved ? Rank::spare : Rank::unproven);
-    if ((record = table.record(place)) == nullptr) return true;
+    record = table.record(place);
+    if (record == nullptr) return true;
   }
   record->heard_s.set(table.now_s);
   note_id(table, place, *record, in.id);
