@@ -50,7 +50,8 @@ def run_small(run_scenario, text, *flags):
     report = run_scaled(run_scenario, text, *flags)
     assert report["ok"] and report["exit_code"] == 0, report["output"]
     assert report["connections"] >= CONNECTIONS * 0.95
-    assert report["added_wait_ms"]["messages"] > CONNECTIONS
+    tcp_share = 1 - tomllib.loads(text)["traffic"].get("quic_share", 0)
+    assert report["added_wait_ms"]["messages"] > CONNECTIONS * tcp_share
     return report
 
 
