@@ -23,5 +23,3 @@ Read [congestion](congestion.md), [stalls](../health/stalls.md), [real networks]
 - The lab's floods go past its nftables rules on their way to a balancer, so an inbound `limit` there does not see them.
 - `limit` is a token bucket. It drops a burst's tail, so polls and probes lose far more than clients' packets do.
 - In congestion a peer's word comes late. Never let a remedy depend on hearing "no room" in time.
-- `test_doctor_finds_a_session_without_a_next_hop` failed once in a whole run, and passed three times alone. It needs BGP to come up before Linux's check for duplicates ends, and both take a second or two.
-  That cause is inferred, since the failure did not show the routes. The check now takes 5 s there.

@@ -45,8 +45,6 @@ def test_doctor_finds_a_session_without_a_next_hop_and_its_advice_works(site):
     await_backends(site)
     site.sh(BALANCER, """cp /etc/bird/bird.conf /run/given.conf
         sed -i 's/ipv6 { next hop address [^}]*};//' /etc/bird/bird.conf; systemctl restart bird""")
-    # The session must come up before the check ends, and by default each takes a second or two.
-    site.sh(BALANCER, "sysctl net.ipv6.conf.eth0.dad_transmits=5")
     restart_links(site, True)
     eventually(lambda: site.next_hops() == [3, 2])
     [fault] = faults(site, BALANCER)
