@@ -132,14 +132,15 @@ Bytes bytes_left_in(const LoadedMap& map) {
 
 Fd make_mapped_value(size_t size, const char* name) {
   const bpf_map_create_opts options{.sz = offsetof(bpf_map_create_opts, map_extra), .map_flags = BPF_F_MMAPABLE};
-  return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof(uint32_t), size, 1, &options), "make a BPF map"));
+  return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, name, sizeof(uint32_t), size, 1, &options),
+                    "make a BPF map, which takes CAP_BPF"));
 }
 
 Fd make_mapped_array(size_t value_size, size_t count) {
   const bpf_map_create_opts options{.sz = offsetof(bpf_map_create_opts, map_extra),
                                     .map_flags = BPF_F_MMAPABLE | BPF_F_INNER_MAP};
   return Fd(checked(bpf_map_create(BPF_MAP_TYPE_ARRAY, "hover_array", sizeof(uint32_t), value_size, count, &options),
-                    "make a BPF map"));
+                    "make a BPF map, which takes CAP_BPF"));
 }
 
 Fd map_in_slot(int slot_fd) {
