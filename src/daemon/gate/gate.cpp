@@ -1,6 +1,8 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
+#include <thread>
+
 #include "bpf/frame.hpp"
 #include "daemon/gate/backend.hpp"
 #include "daemon/gate/containers/containers.hpp"
@@ -190,10 +192,11 @@ class GateDaemon {
 // What must hold before the programs are loaded.
 void check_host() {
   if (const auto fault = kernel_fault()) throw Error("{}", *fault);
-  for (const Link& link : list_links()) {
-    if (link.name == gate_device && link.tun_queues != 0) {
-      throw Error("another gate is running on this host, and holds {}; stop it first", gate_device);
-    }
+  // A gate that is ending has closed its ports, but may still be taking down its way for direct replies.
+  const auto is_held = [](const Link& link) { return link.name == gate_device && link.tun_queues != 0; };
+  for (const Instant until = now() + 2s; std::ranges::any_of(list_links(), is_held);
+       std::this_thread::sleep_for(20ms)) {
+    if (now() >= until) throw Error("another gate is running on this host, and holds {}; stop it first", gate_device);
   }
 }
 
