@@ -91,8 +91,9 @@ bool UdpCalls::may_move(const Call& call) const {
   const Instant now = world_.time.now();
   const uint32_t home = number_of({call.client.server()});
   const Duration age = now - call.began;
-  return call.is_released || !world_.survey.keeps_up.at(home).has_lasted(age, now) ||
-         !world_.survey.reached.at(home).has_lasted(age, now);
+  // watch() may not yet have seen a deadline or a forced removal.
+  return call.is_released || world_.changes.may_close_all({call.client.server()}) ||
+         !world_.survey.keeps_up.at(home).has_lasted(age, now) || !world_.survey.reached.at(home).has_lasted(age, now);
 }
 
 Bytes UdpCalls::serve(Ipv4 backend, ByteView packet) {
