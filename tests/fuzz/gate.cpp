@@ -80,7 +80,7 @@ class Rig {
     });
     const SignedSet& set = *backend_set;
     peer_->send(Poll{.version = set.version, .concerns = 1});
-    CopyPart whole{.head = set.copy->head, .cause = CopyPart::Cause::push};
+    CopyPart whole{.head = set.copy->head, .cause = CopyPart::Cause::answer};
     add_new_pages(whole.pages, set.copy->records, {});
     peer_->send(whole);
     pass(1s);

@@ -294,7 +294,7 @@ TEST_F(Word, DrainOutlastsARebootAndNoOlderSetUndoesIt) {
   boot(backend, host().disk, 2);
   EXPECT_TRUE(host().member.is_draining());
   run(1s);
-  CopyPart whole{.head = older->copy->head, .cause = CopyPart::Cause::push};
+  CopyPart whole{.head = older->copy->head, .cause = CopyPart::Cause::answer};
   add_new_pages(whole.pages, older->copy->records, {});
   tell_gate(whole);
   run(1s);
