@@ -29,6 +29,7 @@ and neither a route nor IPsec will wrap the packet. The process then guards that
 - **A socket that had timed out four times never recovered.** Linux forgets such a socket's route. The guard against [a lower MTU](../lower-mtu-ends-orphan.md) took "no route" for `hover0`, saw 1,500 against 1,464, and dropped every ACK.
   An old test of that guard caught it before it landed. `hover0` now has the uplink's MTU while replies may go directly, so the process's death lowers nothing either.
 - The gate splices behind any netfilter hook, and so had to learn to overlook its own.
+- A gate that is ending closes its ports before it has taken `hover-direct` down. By our reading of a failed test, a successor that started in that time refused to run. It now waits up to 2 s.
 
 ## The programs' own packets
 
