@@ -18,6 +18,8 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Callable
+from typing import Any
 
 from scapy.layers.inet import IP, TCP
 
@@ -25,38 +27,41 @@ CLIENT, SERVICE, PORT, CALLS = "100.64.0.8", "203.0.113.10", 5222, 20
 STAMPS, REPLIES = (1_000_000, 2_000_000), (b"1111111111\n", b"2222")
 
 
-def boot(stack):
+def boot(stack: str) -> tuple[int, Callable[[], socket.socket], Callable[[], None]]:
     """Returns the link's descriptor, a function that dials, and one that cuts the power."""
     if stack == "linux":
         link = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(link, 0x400454CA, struct.pack("16sH22x", b"wan0", 0x1001))
         subprocess.run(f"ip address add {CLIENT} peer {SERVICE} dev wan0; ip link set wan0 up", shell=True, check=True)
 
-        def dial():
+        def dial_linux() -> socket.socket:
             call = socket.socket()
             call.setblocking(False)
             call.connect_ex((SERVICE, PORT))
             return call
-        return link, dial, lambda: os.close(link)
+        return link, dial_linux, lambda: os.close(link)
     near, far = socket.socketpair(type=socket.SOCK_SEQPACKET)
     name = tempfile.mkdtemp() + "/callers"
-    process = subprocess.Popen([stack, CLIENT, SERVICE, str(PORT)], stdin=far,
-                               stdout=socket.create_server(name, family=socket.AF_UNIX))
+    listener = socket.create_server(name, family=socket.AF_UNIX)
+    process = subprocess.Popen([stack, CLIENT, SERVICE, str(PORT)], stdin=far.fileno(), stdout=listener.fileno())
 
-    def dial():
+    def dial() -> socket.socket:
         call = socket.socket(socket.AF_UNIX)
         call.connect(name)
         return call
     return near.detach(), dial, process.kill
 
 
-def trial(stack, shared, rewrites, greets):
+def trial(stack: str, shared: bool, rewrites: bool, greets: bool) -> None:
     link, dial, stop = boot(stack)
     calls = [dial() for _ in range(CALLS)]
-    unsent, got, flows, due = set(calls), collections.defaultdict(bytes), {}, []
+    unsent = set(calls)
+    got: dict[socket.socket, bytes] = collections.defaultdict(bytes)
+    flows: dict[int, Any] = {}
+    due: list[tuple[float, Any, int, str, bytes]] = []
     cookies = (5_000, 5_000 if shared else 900_000_000)
 
-    def send(flow, gate, flags, payload=b""):
+    def send(flow: Any, gate: int, flags: str, payload: bytes = b"") -> None:
         seq = cookies[gate] + (0 if "S" in flags else 1)
         ack = flow["isn"] + 1 + (0 if "S" in flags else flow["read"][gate])
         options = [("Timestamp", (STAMPS[gate] + (0 if "S" in flags else 16_384), flow["clock"]))]
@@ -65,12 +70,13 @@ def trial(stack, shared, rewrites, greets):
             sport=PORT, dport=flow["port"], seq=seq, ack=ack % 2**32, flags=flags, window=60_000,
             options=options + [("MSS", 1400)] * ("S" in flags)) / payload))
 
-    def take(segment):
+    def take(segment: Any) -> None:
         clock, echo = dict(segment.options).get("Timestamp", (0, 0))
         if segment.flags.S:
             if segment.sport not in flows:
-                flow = flows[segment.sport] = dict(port=segment.sport, isn=segment.seq, clock=clock, read=[0, 0],
-                                                   open=[False, False], replied=[False, False], has_second=False)
+                flows[segment.sport] = dict(port=segment.sport, isn=segment.seq, clock=clock, read=[0, 0],
+                                            open=[False, False], replied=[False, False], has_second=False)
+                flow = flows[segment.sport]
                 send(flow, 0, "SA")
                 due.append((time.monotonic() + 0.5, flow, 1, "SA", b""))
             return
@@ -91,7 +97,7 @@ def trial(stack, shared, rewrites, greets):
 
     began = time.monotonic()
     while (now := time.monotonic()) < began + 9:
-        speakers = unsent if not greets or now > began + 8 else []
+        speakers = unsent if not greets or now > began + 8 else set()
         readable, writable, _ = select.select([link, *calls], speakers, [], 0.02)
         for call in writable:
             call.send(b"hello\n")
