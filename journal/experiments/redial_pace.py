@@ -8,19 +8,21 @@ later, but the server still does the work. A `blind` server accepts at once and 
 """
 import collections
 import sys
+from collections.abc import Callable
 
 STEP, PATIENCE, ROUND_TRIP, LAG, HORIZON, BACKLOG = 0.05, 10, 0.15, 0.35, 400, 4096
+Rule = Callable[["World"], float]
 
 
-def fixed(w):
+def fixed(w: "World") -> float:
     return max(w.orphans / 20, 200 * w.dead / w.survivors)
 
 
-def ceiling(w):
+def ceiling(w: "World") -> float:
     return max(0.025 * w.held, 500)
 
 
-def braked(w):
+def braked(w: "World") -> float:
     """Twice the proven rate with no queue, that rate at 0.1 s of queue, and nobody at 0.5 s."""
     gain = 2 - 10 * w.delay if w.delay < 0.1 else max(0, 1.25 - 2.5 * w.delay)
     w.base = w.accepted if w.delay > 0.1 or w.time == 0 else max(w.base, w.accepted)
@@ -29,9 +31,9 @@ def braked(w):
     return min(ceiling(w), max(w.base * gain, ceiling(w) / 8 if w.delay < 0.05 else 0))
 
 
-def level(tau, target, regain, first_gain=3, doubling=1.0):
+def level(tau: float, target: float, regain: float, first_gain: float = 3, doubling: float = 1.0) -> Rule:
     """Holds the queue at `target` seconds, and takes `tau` seconds to correct an error."""
-    def rule(w):
+    def rule(w: "World") -> float:
         if w.time == 0:
             w.base, w.calm, w.has_queued = ceiling(w) / 8, 0, False
             return max(64, 0.01 * w.held) / STEP
@@ -49,21 +51,31 @@ def level(tau, target, regain, first_gain=3, doubling=1.0):
 
 
 class World:
-    def __init__(self, connections, backends, dead, ordinary, capacity, jitter, blind=False):
+    time: float
+    told: float
+    delay: float
+    accepted: float
+    base: float
+    calm: float
+    has_queued: bool
+
+    def __init__(self, connections: float, backends: int, dead: int, ordinary: float, capacity: float, jitter: float,
+                 blind: bool = False) -> None:
         self.dead, self.survivors, self.held = dead, backends - dead, connections / backends
         self.orphans = self.held * dead / self.survivors
         self.ordinary, self.capacity, self.jitter, self.blind = ordinary / self.survivors, capacity, jitter, blind
 
-    def limit(self):
+    def limit(self) -> float:
         return max(self.orphans / (self.capacity - self.ordinary), self.jitter) + 2.5 * ROUND_TRIP
 
-    def run(self, rule):
+    def run(self, rule: Rule) -> str:
         """When 99.9% were back, and the longest that any client queued."""
-        due = collections.defaultdict(lambda: [0.0, 0.0])
-        queue, signals = collections.deque(), collections.deque([(0, self.ordinary)] * int(LAG / STEP))
-        untold, back, queued, longest, taken = self.orphans, 0, 0, 0, collections.deque([0], 20)
+        due: dict[int, list[float]] = collections.defaultdict(lambda: [0.0, 0.0])
+        queue: collections.deque[list[float]] = collections.deque()
+        signals = collections.deque([(0.0, self.ordinary)] * int(LAG / STEP))
+        untold, back, queued, longest, taken = self.orphans, 0.0, 0.0, 0.0, collections.deque([0.0], 20)
 
-        def spread(step, first, last, amounts):
+        def spread(step: int, first: float, last: float, amounts: tuple[float, float]) -> None:
             steps = range(step + max(1, round(first / STEP)), step + max(1, round(last / STEP)) + 1)
             for later in steps:
                 due[later][0] += amounts[0] / len(steps)
@@ -75,7 +87,7 @@ class World:
             told = min(untold, STEP * rule(self))
             untold -= told
             spread(step, 1.5 * ROUND_TRIP, 2.5 * ROUND_TRIP + self.jitter, (told, 0))
-            orphans, others = due.pop(step, (0, 0))
+            orphans, others = due.pop(step, [0, 0])
             others += self.ordinary * STEP
             fits = 1 if self.blind else min(1, max(0, BACKLOG - queued) / (orphans + others))
             if fits < 1:
@@ -104,8 +116,9 @@ class World:
         return f"never ({longest:4.0f})"
 
 
-def main():
-    rules = {"fixed": fixed, "braked": braked} | {text: level(*map(float, text.split(","))) for text in sys.argv[1:]}
+def main() -> None:
+    rules: dict[str, Rule] = {"fixed": fixed, "braked": braked}
+    rules |= {text: level(*map(float, text.split(","))) for text in sys.argv[1:]}
     print(f"{'':44}{'limit':>6}" + "".join(f"{name:>16}" for name in rules))
     fleets = {"9 of 4,000, one": (36e3, 9, 1, 12), "9 of 4,000, three": (36e3, 9, 3, 12),
               "Kestrel, zone": (9e6, 1800, 600, 2500), "Target, rack": (100e6, 1800, 60, 28_000),

@@ -7,6 +7,7 @@ Done: [the quick tier and a denser queue](tiers.md), the one-bug tests' folders,
 | The independent check can fail by chance | [Four ways](fresh-clone.md): long waits that are not traced, a try that a stalled balancer drops in a flood, SYNs whose waits add up, and TCP's backoff. Its limits are unchanged. If it fails, keep the record, which is in the test's folder |
 | `costs.txt` | A new test counts as 30 s on 1.3 cores, and as quick, until it is timed. Run `make test-all ALSO='lint sanitize' PYTEST_ADDOPTS=--write-costs` on a quiet machine |
 | A shorter whole | The tests that have cores of their own use a third of them, and take 14 of the 28 minutes. [Three ideas](tiers.md#not-done) |
+| Cheap checks come last | The queue starts the longest first, so mypy and the unit tests report in the last minutes. Run `make lint` and `make test` before `.ci/run` |
 | Shared fleets | No one-bug test has been joined to another yet. The runner keeps a module's tests together only if their fixture is called `wire` |
 
 ## Traps

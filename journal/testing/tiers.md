@@ -39,6 +39,9 @@ That is 32.6 minutes reserved.
 
 With those, a replay of the scheduler gives 27.8 minutes if the sanitized objects are in the compiler's cache, and 30.2 if not. That includes the first new tests, and the gaps between jobs.
 
+The first whole run had no sanitized objects in the cache, and other builds beside it. Its queue of 1,833 tests took 32.0 minutes: lanes until 11.6, half lanes until 16.1, and then the rest.
+The sanitized build took 265 s on 24 cores, and clang-tidy 547 s on the one lane that was then free. Sixteen tests failed, and not all of those were traced when this was written.
+
 Other rules for sharing tests, whose CPU alone is 6.2 minutes:
 
 | Cores for a test that uses *c* | Minutes |
