@@ -32,10 +32,10 @@ FLEET_ROWS = {
     "gate": ["gate_kestrel", "gate_dense"],
 }
 
-# These figures count right answers, so each is zero if the process under test gave none.
+# Each of these figures is zero if the process under test was given nothing to answer, or answered nothing.
 ANSWERS = {
     "balancer": ["rescue_lookups_per_s", "rehash_lookups_per_s", "storm_claims_per_s"],
-    "newcomer": ["calm_questions", "flood_questions"],
+    "newcomer": ["calm_wait_max_s", "flood_questions"],
     "gate": ["connections", "rescue_lookups_per_s", "rehash_lookups_per_s"],
     "controller": ["deploy_changes_per_s"],
 }
