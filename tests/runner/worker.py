@@ -10,7 +10,7 @@ import time
 from costs import Cost
 
 PR_SET_CHILD_SUBREAPER = 36
-PATIENCE_S = 1800
+PATIENCE_S = 3000
 WIDE_PATIENCE_S = 7200  # A whole build may have only two cores.
 FORK = multiprocessing.get_context("fork")
 
