@@ -53,7 +53,7 @@ With the same cuts and late replays none closes a connection early, so the cuts 
 
 ## A second reading of the tests
 
-A model that wrote none of these changes read them. The ported tests are as strict, and several are stricter, but for four things.
+A model that wrote none of these changes read them. The ported tests are as strict, and several are stricter, but for four things. The first two have since been mended.
 
 - `restart_on` runs for 3 s before it returns. So the tests that wrote at once after a restart on old or empty disks, such as `StoreThatWentBackIsRepairedFromTheFleetBeforeAnyWrite`, no longer race that write with the repair.
 - Only a backup of a later format is now shown to be refused. No test shows that a controller refuses such a store and leaves it unchanged.

@@ -11,3 +11,5 @@ Each row is a promise that the product no longer makes, as it stood when it was 
 | The same, for a SYN proxy | It works on a backend that has no route to the service's address | Looser. The test's backend was given the route that the manual asks for, and the regression is not mended |
 | Outlines have gone | A new balancer that is needed finds a client without stamps before its claim has come | Looser. That client now waits for the claims. The rewritten tests of claims were compared by name only |
 | Eviction may take two thirds | It never takes over a third | A new rule, whose tests pin both sides of it |
+| Claims carry numbers, in `bench-scale` | A calm newcomer asks at least one question | A little looser. It has nothing to ask now, and its longest wait counts no right answers. Every client must still be rescued, and a flooded one must still ask |
+| The tests of a gate's overflow | A refused first message is `bounced`, and after a reset no socket opens | The first was loosened for no reason, and is back. The second stands as a known issue's mark, which fails if a socket opens |

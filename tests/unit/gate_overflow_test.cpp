@@ -143,7 +143,7 @@ TEST_F(FloodedGate, WithNewTablesItTakesBytesOnlyForCookiesThatItRemembersWhatev
     overrun();
     Client old(bench, ++port, false);
     guess_cookie(old);
-    EXPECT_NE(old.say("read by the last boot"), opened);
+    EXPECT_EQ(old.say("read by the last boot"), bounced);
     Client fresh(bench, ++port, false);
     fresh.dial();
     push_out(fresh);
