@@ -24,7 +24,7 @@ int main() {
   };
 
   first.process.reset();
-  for (uint32_t client = 0; client < clients; ++client) rig.open(first, client, 1);
+  for (uint32_t client = 0; client < clients; ++client) testing::ListRig::open(first, client, 1);
   rig.start(first);
   time("copied", [&] { return first.process->list_sender.heirs() == 2; });
   first.process.reset();

@@ -41,10 +41,35 @@ boost::json::object parse_service(const TomlTable& entry,
   return service;
 }
 
+boost::json::object parse_backend(const TomlTable& entry, const std::string& address) {
+  const std::vector<std::string_view> states = {"active", "draining"};
+  boost::json::object backend = {{"address", address}};
+  if (const auto weight = entry.find("weight")) backend["weight"] = weight->integer(1, max_weight);
+  if (const auto state = entry.find("state")) backend["state"] = states[state->choice(states)];
+  if (const auto cap = entry.find("max_connections"))
+    backend["max_connections"] = cap->integer(0, MemberTerms::largest_cap);
+  if (const auto zone = entry.find("zone")) {
+    if (!is_zone_name(zone->text())) zone->refuse(zone_rule);
+    backend["zone"] = zone->text();
+  }
+  if (const auto pool = entry.find("pool")) backend["pool"] = pool->parse(checked_name);
+  for (const std::string_view field : {"netns", "ready_check", "on_drain"}) {
+    if (const auto text = entry.find(field)) backend[field] = text->text();
+  }
+  if (const auto ports = entry.find("target_ports")) {
+    std::vector<std::string> texts;
+    for (const TomlValue& one : ports->list()) {
+      std::ignore = one.parse(parse_target_port);
+      texts.push_back(one.text());
+    }
+    backend["target_ports"] = target_ports_json(texts);
+  }
+  return backend;
+}
+
 }  // namespace
 
 boost::json::array parse_backend_list(const TomlValue& document) {
-  const std::vector<std::string_view> states = {"active", "draining"};
   absl::flat_hash_set<std::string> seen;
   boost::json::array backends;
   for (const TomlValue& value : document.table({"backend", "service"}).at("backend").list()) {
@@ -53,28 +78,7 @@ boost::json::array parse_backend_list(const TomlValue& document) {
     const std::string address = to_string(entry.at("address").parse(backend_name));
     if (!seen.insert(address).second) entry.at("address").refuse(fmt::format("{} is listed twice", address));
     if (seen.size() > max_backends) entry.refuse(fmt::format("a fleet has {} backends at most", max_backends));
-    boost::json::object backend = {{"address", address}};
-    if (const auto weight = entry.find("weight")) backend["weight"] = weight->integer(1, max_weight);
-    if (const auto state = entry.find("state")) backend["state"] = states[state->choice(states)];
-    if (const auto cap = entry.find("max_connections"))
-      backend["max_connections"] = cap->integer(0, MemberTerms::largest_cap);
-    if (const auto zone = entry.find("zone")) {
-      if (!is_zone_name(zone->text())) zone->refuse(zone_rule);
-      backend["zone"] = zone->text();
-    }
-    if (const auto pool = entry.find("pool")) backend["pool"] = pool->parse(checked_name);
-    for (const std::string_view field : {"netns", "ready_check", "on_drain"}) {
-      if (const auto text = entry.find(field)) backend[field] = text->text();
-    }
-    if (const auto ports = entry.find("target_ports")) {
-      std::vector<std::string> texts;
-      for (const TomlValue& one : ports->list()) {
-        std::ignore = one.parse(parse_target_port);
-        texts.push_back(one.text());
-      }
-      backend["target_ports"] = target_ports_json(texts);
-    }
-    backends.push_back(std::move(backend));
+    backends.push_back(parse_backend(entry, address));
   }
   return backends;
 }

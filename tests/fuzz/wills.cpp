@@ -29,10 +29,10 @@ void play(FuzzedDataProvider& input) {
     const auto client = input.ConsumeIntegralInRange<uint32_t>(1, 3);
     switch (input.ConsumeIntegralInRange(0, 7)) {
       case 0:
-        rig.open(node, client, input.ConsumeIntegral<uint8_t>());
+        ListRig::open(node, client, input.ConsumeIntegral<uint8_t>());
         break;
       case 1:
-        rig.close(node, client);
+        ListRig::close(node, client);
         break;
       case 2:
         send_nonsense(node, Ipv4{client}, input);

@@ -14,7 +14,7 @@
 namespace hover {
 namespace {
 
-constexpr const char* table = "filter";
+constexpr const char* filter_table = "filter";
 constexpr nfgenmsg of_ipv4{.nfgen_family = NFPROTO_IPV4};
 constexpr Duration rest_after_fault = 1min;  // A kernel that lacks nftables runs modprobe each time that it is asked.
 
@@ -67,7 +67,7 @@ void FirewallExemptions::keep(std::span<const Address> addresses, Instant now) {
   if (now < retry_at_) return;
   const auto begin = [&](uint16_t type, uint16_t flags) {
     nlmsghdr* request = netlink_->begin(NFNL_SUBSYS_NFTABLES << 8 | type, flags, of_ipv4);
-    mnl_attr_put_strz(request, NFTA_RULE_TABLE, table);
+    mnl_attr_put_strz(request, NFTA_RULE_TABLE, filter_table);
     mnl_attr_put_strz(request, NFTA_RULE_CHAIN, chain_.c_str());
     return request;
   };
