@@ -33,3 +33,10 @@ The floor scored 1.05 to 1.13 for a packet and its reply. A connection behind a 
 
 The changes were not timed apart here. The prototype had each gain about 0.1 or less by itself, and reached 1.09 on another kernel and machine. It lacked the netfilter program, which runs for each reply.
 That is our guess at part of the gap, and it has not been measured.
+
+## A test that still held the old rule
+
+`test_segments_that_race_an_abort_never_reach_the_listener` counted the kernel's RSTs, and wanted one for each abort. It passed when segments were untied, and failed in the second whole run with 201 for 200.
+[It had done the same once before](../gate-cost.md#what-was-kept-and-then-taken-back), when we took the change back. We should have replaced it on the day that the rule changed.
+It now reads the clients' side under the same load: each aborted client gets RSTs at exactly the number that it awaits, and nobody else gets any. In 8 rounds a segment met the listener twice, and both RSTs were right.
+A second model found it stricter for what a client sees. It no longer bounds right duplicates, and it does not force the race. `test_segment_outlives_its_socket.py` forces it, but only for a move, on IPv4 with timestamps.

@@ -3,13 +3,16 @@
 import contextlib
 import select
 import socket
+import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
+from ipaddress import ip_address
 
 import pytest
 
-from conftest import eventually
-from wire import TIMESTAMPS, chatter, shared_wire  # noqa: F401
+from wire import PHONES, TIMESTAMPS, chatter, packets_in, shared_wire  # noqa: F401
+
+RST, ACK = 0x04, 0x10
 
 
 def speak(calls):
@@ -20,6 +23,49 @@ def speak(calls):
 def are_reset_when_they_speak(calls):
     speak(calls)
     return all(call.is_reset() for call in calls)
+
+
+def numbers_seen(taps, service_port):
+    """The numbers that phones acknowledged, and those of the RSTs that they got, each with its phone's address."""
+    awaited, resets = set(), set()
+    for packet in (packet for tap in taps for packet in packets_in(tap, 0.5)):
+        if packet[0] == 0x45 and packet[9] == socket.IPPROTO_TCP:
+            source, destination, tcp = packet[12:16], packet[16:20], packet[20:]
+        elif packet[0] >> 4 == 6 and packet[6] == socket.IPPROTO_TCP:
+            source, destination, tcp = packet[8:24], packet[24:40], packet[40:]
+        else:
+            continue
+        from_port, to_port, seq, ack, flags = struct.unpack_from("!HHIIxB", tcp)
+        if to_port == service_port and flags & ACK:
+            awaited.add((str(ip_address(source)), from_port, ack))
+        elif from_port == service_port and flags & RST:
+            resets.add((str(ip_address(destination)), to_port, seq))
+    return awaited, resets
+
+
+def test_segments_that_race_an_abort_draw_no_wrong_reset(wire):
+    """One may meet the listener, whose RST must then be the abort's twin. It runs before heirs have anyone to tell."""
+    wire.activate(0)
+    bystanders, calls = wire.mixed_calls(2), wire.mixed_calls(50)
+    aborted = {(str(ip_address(address)), port)
+               for address, port, *_ in (call.connection.getsockname() for call in calls)}
+    taps = [wire.new_tap(node) for node in PHONES.values()]
+
+    def abort_under_traffic(call):
+        call.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        call.say("abort")
+        with contextlib.suppress(ConnectionError):
+            for _ in range(100_000):
+                call.connection.send(b"y")
+            assert call.is_reset()
+
+    with chatter(bystanders), ThreadPoolExecutor(4) as pool:
+        list(pool.map(abort_under_traffic, calls))
+    awaited, resets = numbers_seen(taps, wire.port)
+    for tap in taps:
+        tap.close()
+    assert resets == {number for number in awaited if number[:2] in aborted}
+    assert len(resets) == len(calls)
 
 
 @pytest.mark.parametrize("meanwhile", ["nothing", "rehash", "new gate"])
@@ -70,23 +116,3 @@ def test_the_labs_crash_of_a_host_is_silent(wire):
     call.say("unread, so the server's death draws a RST")
     with wire.down("backend", 0):
         assert not select.select([call.connection], [], [], 1)[0]
-
-
-def test_segments_that_race_an_abort_never_reach_the_listener(wire):
-    """The kernel would answer each with a RST, though it cannot know that nobody else owns the connection."""
-    wire.activate(0)
-    bystanders, calls = wire.mixed_calls(2), wire.mixed_calls(50)
-    before = wire.counter("backend:0", "TcpOutRsts")
-
-    def abort_under_traffic(call):
-        call.connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        call.say("abort")
-        with contextlib.suppress(ConnectionError):
-            for _ in range(100_000):
-                call.connection.send(b"y")
-            assert call.is_reset()
-
-    with chatter(bystanders), ThreadPoolExecutor(4) as pool:
-        list(pool.map(abort_under_traffic, calls))
-    eventually(lambda: wire.counter("backend:0", "TcpOutRsts") >= before + len(calls))
-    assert wire.counter("backend:0", "TcpOutRsts") == before + len(calls)
