@@ -42,6 +42,10 @@ class Movers {
   }
 
   void take(const Forwarded& sent) {
+    if (sent.is_fake_by_claim()) {
+      ++fakes_followed;
+      return;
+    }
     if (!sent.goes_to_owner(population_)) throw Error("a packet went to a backend that does not own it");
     const uint64_t client = Population::number_of(sent.packet.inbound_flow()) / stride_;
     if (const auto first = std::exchange(first_sent_.at(client), std::nullopt)) waits.push_back(now() - *first);
@@ -51,6 +55,7 @@ class Movers {
 
   std::vector<Duration> waits;
   size_t left_to_peers = 0;
+  size_t fakes_followed = 0;
 
  private:
   using Due = std::pair<Instant, uint32_t>;
@@ -84,6 +89,7 @@ void run_trial(const ScaleFleet& fleet, const std::filesystem::path& root, const
 
   figures[name + "_questions"] = balancer.strings().lookups.load();
   figures[name + "_left_to_peers"] = movers.left_to_peers;
+  figures[name + "_fakes_followed"] = movers.fakes_followed;
   figures[name + "_not_rescued"] = movers.waiting();
   movers.waits.resize(count, longest_trial);
   std::ranges::sort(movers.waits);

@@ -36,6 +36,13 @@ struct Forwarded {
     return is_whole && population.is_owner(index_of(label.backend), packet.inbound_flow());
   }
 
+  // A fake matches a claim now and then. The label then lets the gate bounce it.
+  [[nodiscard]] bool is_fake_by_claim() const {
+    const Flow flow = packet.inbound_flow();
+    return is_whole && label.evidence == Evidence::tracked &&
+           flow == ScaleFleet::flow(max_backends, static_cast<uint32_t>(Population::number_of(flow)));
+  }
+
   Label label;
   Packet packet;
   bool is_whole = false;

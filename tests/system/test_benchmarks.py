@@ -70,6 +70,7 @@ def test_bench_scale_gets_right_answers(tmp_path, role):
     figures = report_of(tmp_path, "bench-scale", *fleet, f"--roles={role}")[role]
     assert all(figures[name] > 0 for name in ANSWERS[role]), figures
     assert all(count == 0 for name, count in figures.items() if name.endswith("_not_rescued")), figures
+    assert figures.get("flood_fakes_followed", 0) <= 3, "about one in a million matches a claim of so small a fleet"
 
 
 def gate_under(pid):
