@@ -13,4 +13,4 @@ Each row is a promise that the product no longer makes, as it stood when it was 
 | Eviction may take two thirds | It never takes over a third | A new rule, whose tests pin both sides of it |
 | Claims carry numbers, in `bench-scale` | A calm newcomer asks at least one question | A little looser. It has nothing to ask now, and its longest wait counts no right answers. Every client must still be rescued, and a flooded one must still ask |
 | The tests of a gate's overflow | A refused first message is `bounced`, and after a reset no socket opens | The first was loosened for no reason, and is back. The second stands as a known issue's mark, which fails if a socket opens |
-| Claims are followed unasked, in `bench-scale` | A newcomer forwards no fake ACK | Looser, by design. The old rule failed in the second whole run and in 1 of 69 runs after it. In two floods of 16 s, one fake of about a million matched a claim, with a label that lets the gate bounce it. Three such may now pass, and any other stray still ends the run |
+| Claims are followed unasked, in `bench-scale` | A newcomer forwards no fake ACK | Looser, by design. The old rule failed in the second whole run and in 1 of 69 runs after it. In two floods of 16 s, one fake of about a million matched a claim, with a label that lets the gate bounce it. So that cause is inferred: the failing runs kept no packet. Only fingerprints filter these fakes, whose numbers fit every claim. Three may now pass, and any other stray still ends the run |
